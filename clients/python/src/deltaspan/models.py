@@ -214,6 +214,7 @@ class ClusterStatus(Model):
     under_replicated_count: int
     lost_count: int
     misplaced_count: int
+    pending_audit_count: int = 0
     capacity_bytes: int
     headroom_bytes: int
     write_refusal: str | None = None

@@ -56,6 +56,7 @@ class AuditEvent(Model):
 
     time: datetime
     user: str | None = None
+    root_token: bool = False
     action: str
     request: str
     outcome: str

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param underReplicatedCount parts with fewer than {@code replicaCount} copies on live machines
  * @param lostCount those of them that have no copy on any live machine
  * @param misplacedCount parts with two copies in one zone, although there are enough zones
+ * @param pendingAuditCount nodes whose audit events may lack a copy
  * @param capacityBytes how large one copy of all data may become, so that the machines that are up
  *     keep room for repair
  * @param headroomBytes what stored data and unfinished jobs leave of that; a larger job is refused.
@@ -28,6 +29,7 @@ public record ClusterStatus(
     long underReplicatedCount,
     long lostCount,
     long misplacedCount,
+    int pendingAuditCount,
     long capacityBytes,
     long headroomBytes,
     @Nullable String writeRefusal,

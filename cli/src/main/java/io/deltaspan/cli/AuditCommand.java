@@ -41,7 +41,8 @@ final class AuditCommand extends BaseCommand {
         event ->
             table.addRow(
                 event.time(),
-                Objects.toString(event.user(), "-"),
+                Objects.toString(event.user(), "-")
+                    + (Boolean.TRUE.equals(event.rootToken()) ? " (root token)" : ""),
                 event.outcome(),
                 event.request(),
                 event.detail()));

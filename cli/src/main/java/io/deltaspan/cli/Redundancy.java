@@ -49,7 +49,12 @@ public final class Redundancy {
         .filter(node -> node.state().equals("draining"))
         .map(node -> "node " + node.id() + " is draining")
         .findFirst()
-        .or(() -> Optional.ofNullable(status.writeRefusal()));
+        .or(() -> Optional.ofNullable(status.writeRefusal()))
+        .or(
+            () ->
+                status.pendingAuditCount() > 0
+                    ? Optional.of("audit events are under-replicated")
+                    : Optional.empty());
   }
 
   /** Returns what keeps {@code machine} from serving with all its nodes, if anything. */

@@ -42,7 +42,7 @@ class RedundancyTest {
                         null))
             .toList();
     return new ClusterStatus(
-        "1.0.0", nodes, 3, underReplicatedCount, 0, 0, 0, 0, null, null, null, null);
+        "1.0.0", nodes, 3, underReplicatedCount, 0, 0, 0, 0, 0, null, null, null, null);
   }
 
   @Test
@@ -50,12 +50,19 @@ class RedundancyTest {
     List<ClusterStatus.Node> threeVoters = createStatus(0, "up", "up", "up").nodes();
     assertThat(
             Redundancy.findDeficit(
-                new ClusterStatus("1.0.0", threeVoters, 3, 7, 1, 0, 0, 0, null, null, null, null)))
+                new ClusterStatus(
+                    "1.0.0", threeVoters, 3, 7, 1, 0, 0, 0, 0, null, null, null, null)))
         .hasValue("parts have no copy left on a machine that is up");
     assertThat(
             Redundancy.findDeficit(
-                new ClusterStatus("1.0.0", threeVoters, 2, 0, 0, 1, 0, 0, null, null, null, null)))
+                new ClusterStatus(
+                    "1.0.0", threeVoters, 2, 0, 0, 1, 0, 0, 0, null, null, null, null)))
         .hasValue("parts have two copies in one zone");
+    assertThat(
+            Redundancy.findDeficit(
+                new ClusterStatus(
+                    "1.0.0", threeVoters, 2, 0, 0, 0, 1, 0, 0, null, null, null, null)))
+        .hasValue("audit events are under-replicated");
   }
 
   @ParameterizedTest

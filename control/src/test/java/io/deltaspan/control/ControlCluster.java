@@ -15,6 +15,7 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.repair.AuditCopies;
 import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
@@ -37,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -74,6 +76,7 @@ final class ControlCluster implements AutoCloseable {
   private final Map<Integer, String> zones = new ConcurrentHashMap<>();
   private final Map<Integer, String> machines = new ConcurrentHashMap<>();
   private final Map<Integer, Duration> clockErrors = new ConcurrentHashMap<>();
+  private volatile IntConsumer auditHook = _ -> {};
   private volatile int port = 1;
   private volatile FakeTasks.Hook taskHook = (_, _, _, _) -> {};
   private volatile FakeStageDriver.Hook hook = (_, _, _) -> {};
@@ -104,6 +107,11 @@ final class ControlCluster implements AutoCloseable {
 
   void setHook(FakeStageDriver.Hook newHook) {
     hook = newHook;
+  }
+
+  /** {@code newHook} gets the index of each node that is to copy its audit events. It may throw. */
+  void setAuditHook(IntConsumer newHook) {
+    auditHook = newHook;
   }
 
   void setTaskHook(FakeTasks.Hook newHook) {
@@ -167,6 +175,12 @@ final class ControlCluster implements AutoCloseable {
     RpcEndpoint endpoint = network.openEndpoint("node" + index + ":" + port);
     BlobStore store = new BlobStore(getDirectory(index).resolve("blobs"));
     BlobClient blobClient = new BlobClient(endpoint, store);
+    endpoint.register(
+        AuditCopies.REPAIR,
+        _ -> {
+          auditHook.accept(index);
+          return new byte[0];
+        });
     ControlNode.Settings settings =
         new ControlNode.Settings(
             getDirectory(index),

@@ -95,6 +95,41 @@ class GroupMoveTest {
   }
 
   @Test
+  void finishesADrainOnlyAfterTheAuditEventsAreCopied() {
+    startCluster(5);
+    ControlPlane control = cluster.getControlPlane();
+    int drainedIndex = (cluster.getLeaderIndex() + 1) % 4;
+    int drainedId = getNodeId(drainedIndex);
+    cluster.setAuditHook(
+        index -> {
+          if (index == drainedIndex && !release.isDone()) {
+            heldCount.incrementAndGet();
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, "a replica node is silent");
+          }
+        });
+    control.drainNode(drainedId);
+    waitUntil(
+        "the node has neither a copy nor a vote",
+        () ->
+            cluster.getNode(drainedIndex).store().listBlobs().isEmpty()
+                && !control
+                    .getClusterView()
+                    .voterAddresses()
+                    .contains(ControlCluster.getAddress(drainedIndex)));
+    int failedCount = heldCount.get();
+    waitUntil("two more repairs have failed", () -> heldCount.get() >= failedCount + 2);
+    BooleanSupplier isDrained =
+        () ->
+            control.getClusterView().nodes().stream()
+                .anyMatch(node -> node.state() == NodeRecord.State.DRAINED);
+    assertThat(isDrained.getAsBoolean()).as("drained").isFalse();
+    assertThat(control.getClusterView().pendingAuditCount()).isPositive();
+
+    release.complete(null);
+    waitUntil("the node is drained", isDrained);
+  }
+
+  @Test
   void reportsLostPartsAndAdoptsThemFromAnOldDisk() throws IOException {
     startCluster(4);
     int[] replicaNodeIds = getSnapshotArtifact().findReplicaNodeIds(0);

@@ -1,5 +1,6 @@
 package io.deltaspan.server;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.FileScrubber;
 import io.deltaspan.common.FileStatus;
 import io.deltaspan.transport.tls.ClusterCredentials;
@@ -11,15 +12,15 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repairs the credentials file, without which the node cannot restart. The file has no checksum,
- * and an operator may replace a secret in it before a restart. A new secret differs from the old
- * one throughout, and a new key comes with a new certificate; any other change is damage.
+ * Repairs the credentials file, without which the node cannot restart, and follows an operator's
+ * edits of it. The file has no checksum, so a change counts as an edit if it is valid and has given
+ * the file a new version. Any other change is damage.
  */
 final class CredentialsScrubber extends FileScrubber {
   /** An edit changes one of these, and damage to the disk changes neither. */
   private record Version(@Nullable Object fileKey, FileTime modifiedTime) {}
 
-  private ClusterCredentials expected;
+  private volatile ClusterCredentials expected;
 
   /** The file as it was last read or written. */
   private Optional<Version> knownVersion;
@@ -27,24 +28,29 @@ final class CredentialsScrubber extends FileScrubber {
   CredentialsScrubber(Path file, ClusterCredentials credentials) {
     super(file);
     expected = credentials;
+    knownVersion = Optional.empty();
     try {
       knownVersion = findVersion(file);
-    } catch (IOException _) {
-      knownVersion = Optional.empty();
+      // The file may have been edited since the node read it.
+      expected = ClusterCredentials.read(file);
+    } catch (IOException | DeltaspanException _) {
+      // The first scrub handles it.
     }
+  }
+
+  /** Returns the root token of the latest edit, so that all nodes change it without a restart. */
+  String getRootToken() {
+    return expected.clientToken();
   }
 
   @Override
   protected boolean isIntact(Path file) throws IOException {
     Optional<Version> version = findVersion(file);
     var _ = Files.readAllBytes(file);
+    boolean isEdited = !version.equals(knownVersion);
     knownVersion = version;
     ClusterCredentials stored = ClusterCredentials.read(file);
-    if (isDamaged(stored.clusterId(), expected.clusterId())
-        || isDamaged(stored.clusterSecret(), expected.clusterSecret())
-        || isDamaged(stored.clientToken(), expected.clientToken())
-        || stored.certificatePem().equals(expected.certificatePem())
-            != stored.privateKeyPem().equals(expected.privateKeyPem())) {
+    if (!isEdited && !stored.equals(expected)) {
       return false;
     }
     expected = stored;
@@ -64,14 +70,5 @@ final class CredentialsScrubber extends FileScrubber {
   private static Optional<Version> findVersion(Path file) throws IOException {
     return FileStatus.findAttributes(file)
         .map(attributes -> new Version(attributes.fileKey(), attributes.lastModifiedTime()));
-  }
-
-  /** Only a generated secret is random enough that its successor cannot resemble it. */
-  private static boolean isDamaged(String stored, String original) {
-    int length = original.length();
-    return !stored.equals(original)
-        && original.matches("[0-9a-f]{16,}")
-        && (stored.startsWith(original.substring(0, length / 3))
-            || stored.endsWith(original.substring(length - length / 3)));
   }
 }

@@ -66,6 +66,11 @@ public final class DataDirectory implements AutoCloseable {
     return new DataDirectory(path, lockFile);
   }
 
+  /** Returns whether a node has ever started in {@code path}. */
+  static boolean isDataDirectory(Path path) {
+    return Files.exists(path.resolve(LOCK_FILE));
+  }
+
   /** Returns the channel that holds the lock. */
   static FileChannel lockDirectory(Path path) throws IOException {
     FileChannel lockFile =

@@ -168,6 +168,7 @@ public final class NodeServer implements AutoCloseable {
     Path directory = config.dataDirectory();
     DataDirectory dataDirectory = closeOnShutdown(DataDirectory.open(config));
     ClusterCredentials credentials = readCredentials(config.credentialsFile());
+    NodeFiles nodeFiles = NodeFiles.checkLocations(config);
     NettyEndpoint endpoint = startEndpoint(config, credentials);
     BlobStore store = new BlobStore(directory.resolve("blobs"));
     closeOnShutdown(
@@ -193,7 +194,8 @@ public final class NodeServer implements AutoCloseable {
                 () -> controlNode.join().getControlPlane(),
                 credentials.clusterSecret(),
                 config.memoryBytes()),
-            ImportDirectories.fromStores(locations.importStores()),
+            ImportDirectories.fromStores(locations.importStores())
+                .excludePaths(nodeFiles::isPrivate),
             new SpillDirectory(directory));
     resources.push(timer::shutdownNow);
     CredentialsScrubber credentialsScrubber =
@@ -204,6 +206,7 @@ public final class NodeServer implements AutoCloseable {
             2,
             2,
             TimeUnit.SECONDS);
+    AuditLog auditLog = closeOnShutdown(new AuditLog(directory, endpoint, config.machine()));
     ControlNode.Settings settings =
         new ControlNode.Settings(
             directory,
@@ -236,7 +239,9 @@ public final class NodeServer implements AutoCloseable {
 
     ApiRoutes routes =
         createRoutes(config, node, endpoint, blobs, cache, executor, inputs, types, metrics);
-    startApiServer(config, credentials, routes, metrics, endpoint);
+    Authenticator authenticator =
+        new Authenticator(node.getControlPlane(), credentials, credentialsScrubber::getRootToken);
+    startApiServer(config, credentials, authenticator, routes, metrics, auditLog);
     LOG.info("serving at {} on machine {}", config.advertisedAddress(), config.machine());
     node.addCopyListener(
         refusal -> {
@@ -339,19 +344,14 @@ public final class NodeServer implements AutoCloseable {
   private void startApiServer(
       NodeConfig config,
       ClusterCredentials credentials,
+      Authenticator authenticator,
       ApiRoutes routes,
       NodeMetrics metrics,
-      NettyEndpoint endpoint)
+      AuditLog auditLog)
       throws IOException {
     ControlNode node = routes.node();
-    Authenticator authenticator = new Authenticator(node.getControlPlane(), credentials);
     URI httpAddress = URI.create("//" + toHttpAddress(config.listenAddress()));
-    AuditRoutes audit =
-        new AuditRoutes(
-            node.getControlPlane(),
-            closeOnShutdown(
-                new AuditLog(
-                    config.dataDirectory(), endpoint, config.machine(), node::getKnownNodes)));
+    AuditRoutes audit = new AuditRoutes(node.getControlPlane(), authenticator, auditLog);
     List<Route> allRoutes =
         new OperationRoutes(node, authenticator, metrics)
             .extendRoutes(

@@ -10,6 +10,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,9 @@ final class CredentialsScrubberTest {
     for (int offset = 0; offset < original.length; offset += 7) {
       byte[] damaged = original.clone();
       damaged[offset] ^= 1;
-      Files.write(file, damaged);
+      // Damage to the disk leaves the time of the last modification.
+      FileTime modifiedTime = Files.getLastModifiedTime(file);
+      Files.setLastModifiedTime(Files.write(file, damaged), modifiedTime);
       assertThat(scrubAndRead()).as("offset %d", offset).isEqualTo(credentials);
     }
     Files.delete(file);
@@ -55,6 +58,18 @@ final class CredentialsScrubberTest {
       assertThat(scrubAndRead()).isEqualTo(replacement);
       Files.delete(file);
       assertThat(scrubAndRead()).isEqualTo(replacement);
+    }
+  }
+
+  @Test
+  void keepsAndUsesAnEditThatResemblesTheOldValue() throws IOException {
+    String token = credentials.clientToken();
+    for (String edited : List.of(token + "2", token.substring(0, 32) + "0".repeat(32))) {
+      FileTime modifiedTime = Files.getLastModifiedTime(file);
+      Files.writeString(file, Files.readString(file).replace(scrubber.getRootToken(), edited));
+      Files.setLastModifiedTime(file, FileTime.from(modifiedTime.toInstant().plusSeconds(1)));
+      assertThat(scrubAndRead().clientToken()).isEqualTo(edited);
+      assertThat(scrubber.getRootToken()).isEqualTo(edited);
     }
   }
 

@@ -308,8 +308,8 @@ class HistoryCheckerTest {
 
   @Test
   void detectsMissingAndUnknownAuditEvents() {
-    AuditEvent submission = new AuditEvent("a", "", "client", "", "", "OK", "1 graph");
-    AuditEvent unknown = new AuditEvent("b", "", "client", "", "", "OK", "9 graph");
+    AuditEvent submission = new AuditEvent("a", "", "client", null, "", "", "OK", "1 graph");
+    AuditEvent unknown = new AuditEvent("b", "", "client", null, "", "", "OK", "9 graph");
     addEvent(Operation.LIST_AUDIT_EVENTS, "client", "", List.of(submission));
     assertThat(HistoryChecker.findViolations(events)).isEmpty();
     for (List<AuditEvent> log : List.of(List.<AuditEvent>of(), List.of(submission, unknown))) {

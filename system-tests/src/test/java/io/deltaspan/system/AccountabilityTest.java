@@ -11,6 +11,7 @@ import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.Token;
 import io.deltaspan.api.Usage;
 import io.deltaspan.cli.launcher.LocalNode;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -154,6 +155,48 @@ class AccountabilityTest {
     for (AuditEvent event : events) {
       waitUntil("three machines have the event", () -> countCopies(event) >= 3);
     }
+  }
+
+  @Test
+  void recordsEveryRequestOfARepeatedIdWithItsPath() throws Exception {
+    String name = ProcessCluster.createName();
+    String paddedName = name + "x".repeat(100);
+    String encodedName = name + "%78".repeat(100);
+    List<String> expected = new ArrayList<>();
+    for (int round = 0; round < 2; round++) {
+      cluster
+          .run(
+              "load",
+              cluster.writeFile("1,2,3\n"),
+              "--undirected",
+              "--name",
+              paddedName,
+              "--wait-for-index")
+          .requireSuccess();
+      long snapshotId =
+          cluster
+              .run("snapshot", "show", paddedName, "--json")
+              .decodeJson(Snapshot.class)
+              .snapshotId();
+      for (String request : List.of("POST %s/export", "POST %s/export", "DELETE %s")) {
+        String target = request + "?snapshot_id=" + snapshotId;
+        String[] sent = target.formatted("/v1/snapshots/" + encodedName).split(" ", -1);
+        HttpResponse<String> response =
+            cluster.sendAsRoot(
+                cluster
+                    .createRequest(sent[0], sent[1], "")
+                    .header("Deltaspan-Request-Id", "constant")
+                    .header("Deltaspan-User", user),
+                HttpResponse.BodyHandlers.ofString());
+        assertThat(response.statusCode()).as(response.body()).isBetween(200, 204);
+        expected.add(target.formatted("/v1/snapshots/" + paddedName));
+      }
+    }
+    waitUntil("all events are stored", () -> listEvents("--user", user).size() >= expected.size());
+    assertThat(listEvents("--user", user))
+        .allMatch(event -> Boolean.TRUE.equals(event.rootToken()))
+        .extracting(AuditEvent::request)
+        .containsExactlyInAnyOrderElementsOf(expected);
   }
 
   private int countCopies(AuditEvent event) {

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -279,6 +280,8 @@ class ScriptTest {
     installNode("reinstalled", "--credentials " + credentials + " " + join + options, "")
         .requireSuccess();
     Path settings = directory.resolve("reinstalled/etc/deltaspan/node.env");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(settings)))
+        .isEqualTo("rw-------");
     String ownSetting = "DELTASPAN_NODE_JAVA_OPTIONS=-Xss2m";
     Files.writeString(settings, Files.readString(settings) + ownSetting + "\n");
 

@@ -23,6 +23,7 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.Upload;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.repair.ArtifactPublisher;
+import io.deltaspan.control.repair.AuditCopies;
 import io.deltaspan.control.repair.CopyConfirmer;
 import io.deltaspan.control.repair.DetailMover;
 import io.deltaspan.control.repair.InventoryCollector;
@@ -65,6 +66,7 @@ final class Leader implements AutoCloseable {
   private final List<NodeFault> inheritedFaults;
   private final InventoryCollector inventories;
   private final Reconciler reconciler;
+  private final AuditCopies auditCopies;
   private final UploadLeases leases;
   private final StageDriver driver;
   private final SpecBudget specs;
@@ -86,6 +88,7 @@ final class Leader implements AutoCloseable {
     health = new HealthMonitor(context, membership, fences);
     inventories = new InventoryCollector(context, membership);
     reconciler = new Reconciler(context, membership, inventories, fences);
+    auditCopies = new AuditCopies(context, membership);
     SharedCopies sharedCopies =
         new SharedCopies(context, node.blobs(), membership, inventories, reconciler);
     CopyConfirmer confirmer = new CopyConfirmer(context, membership, inventories, sharedCopies);
@@ -120,6 +123,7 @@ final class Leader implements AutoCloseable {
     forks.start();
     health.start();
     inventories.start();
+    auditCopies.start();
     context
         .tasks()
         .startTask(
@@ -130,7 +134,10 @@ final class Leader implements AutoCloseable {
               context.changes().notifyChange();
               new VoterManager(context, membership).start();
               leases.start();
-              reconciler.start(scheduler::isParticipant);
+              reconciler.start(
+                  nodeId ->
+                      scheduler.isParticipant(nodeId)
+                          || auditCopies.countPendingNodes(Duration.ZERO) > 0);
               if (awaitResumption()) {
                 scheduler.start();
                 detailMover.start();
@@ -278,6 +285,8 @@ final class Leader implements AutoCloseable {
     awaitReady();
     context.confirmLeadership();
     inventories.awaitValid(REPORT_TIMEOUT);
+    int pendingAuditCount =
+        auditCopies.countPendingNodes(confirmsNodes ? REPORT_TIMEOUT : Duration.ZERO);
     Map<Integer, Member> members =
         confirmsNodes
             ? membership.confirmMembers(MAX_ANSWER_AGE, REPORT_TIMEOUT)
@@ -294,6 +303,7 @@ final class Leader implements AutoCloseable {
                 context.endpoint().getAddress(),
                 settings.countReplicas(),
                 reconciler.countParts(members),
+                pendingAuditCount,
                 disk.getStatus(),
                 Admission.findWriteRefusal(settings, members.values()).orElse(null),
                 settings.lostCommitNotice(),

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param excludedNodeIds nodes that are up but that steps leave out,
  * @param faults by node id; a faulty node is excluded unless too few machines would remain
  * @param voterAddresses the voters, without those that have restarted and not yet caught up
+ * @param pendingAuditCount the nodes whose audit events may lack a copy
  * @param writeRefusal why loads and jobs are refused now, or null when they are accepted
  * @param collectionSuspension names a lost commit that suspends garbage collection, or is null
  * @param suspensionId null unless a rebuild or a lost commit has suspended the cluster
@@ -23,6 +24,7 @@ public record ClusterView(
     String leaderAddress,
     int replicaCount,
     ReplicaHealth health,
+    int pendingAuditCount,
     DiskStatus disk,
     @Nullable String writeRefusal,
     @Nullable String collectionSuspension,

@@ -101,7 +101,7 @@ public final class Reconciler {
     this.fences = fences;
   }
 
-  /** A draining node stays so while {@code isInUse} holds for its id. */
+  /** A draining node stays so while {@code isInUse} holds for its id. It does not block. */
   public void start(IntPredicate isInUse) {
     context
         .tasks()

@@ -13,15 +13,17 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /** Confines the files that a load may read on the nodes to the configured directories. */
 public final class ImportDirectories {
   private final List<Path> directories;
   private final List<S3FileStore> objectStores;
+  private final BiPredicate<Path, Path> isPrivate;
 
   public ImportDirectories(List<Path> directories) {
-    this(directories, List.of());
+    this(directories, List.of(), (_, _) -> false);
   }
 
   public static ImportDirectories fromStores(List<FileStore> stores) {
@@ -30,13 +32,21 @@ public final class ImportDirectories {
             .filter(LocalFileStore.class::isInstance)
             .map(store -> ((LocalFileStore) store).root())
             .toList(),
-        stores.stream()
-            .filter(S3FileStore.class::isInstance)
-            .map(S3FileStore.class::cast)
-            .toList());
+        stores.stream().filter(S3FileStore.class::isInstance).map(S3FileStore.class::cast).toList(),
+        (_, _) -> false);
   }
 
-  private ImportDirectories(List<Path> directories, List<S3FileStore> objectStores) {
+  /**
+   * Returns these directories without the paths that {@code isPrivate} accepts. It takes the real
+   * paths of an import directory and of an entry under it.
+   */
+  public ImportDirectories excludePaths(BiPredicate<Path, Path> isPrivate) {
+    return new ImportDirectories(directories, objectStores, isPrivate);
+  }
+
+  private ImportDirectories(
+      List<Path> directories, List<S3FileStore> objectStores, BiPredicate<Path, Path> isPrivate) {
+    this.isPrivate = isPrivate;
     this.objectStores = objectStores;
     this.directories = directories.stream().map(path -> path.toAbsolutePath().normalize()).toList();
   }
@@ -64,7 +74,8 @@ public final class ImportDirectories {
                 + Stream.concat(
                         directories.stream(),
                         objectStores.stream().map(store -> store.getLocation("")))
-                    .toList());
+                    .toList()
+                + ", or belongs to a node");
   }
 
   ImportedObjects createObjectListing() {
@@ -137,7 +148,7 @@ public final class ImportDirectories {
   private boolean containsPath(Path realPath) {
     return directories.stream()
         .flatMap(directory -> findRealPath(directory, "").stream())
-        .anyMatch(realPath::startsWith);
+        .anyMatch(root -> realPath.startsWith(root) && !isPrivate.test(root, realPath));
   }
 
   private static Optional<Path> findRealPath(Path directory, String name) {

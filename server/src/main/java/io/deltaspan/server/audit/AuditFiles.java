@@ -5,37 +5,74 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.deltaspan.api.AuditEvent;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.Json;
+import io.deltaspan.server.audit.FairQueue.Category;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.SequenceInputStream;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
- * The events that one node keeps, as JSON lines in two files of bounded size. One thread appends,
- * and any may read.
+ * The events that one node keeps, as JSON lines in two files of bounded size. When the current file
+ * is full, both are merged into the previous one, without the events that {@link FairQueue} drops.
+ * One thread appends, and any may read.
  */
-record AuditFiles(Path directory, long maxFileBytes) {
+final class AuditFiles {
   /** {@code machine} served the request, and decides which machines store the event. */
   record Entry(String machine, AuditEvent event) {}
+
+  /** The time of the latest event of {@code category} that the limit of size has dropped. */
+  record Cutoff(Category category, long timeMillis) {}
+
+  private interface LineConsumer {
+    void acceptLine(String line, Entry entry) throws IOException;
+  }
+
+  private record Line(Category category, long timeMillis, int sizeBytes) {}
 
   static final Comparator<AuditEvent> EVENT_ORDER =
       Comparator.comparingLong(AuditFiles::parseMillis).thenComparing(AuditEvent::eventId);
 
   private static final int PREFIX_LENGTH = formatPrefix("").length();
+
+  /** After a failed merge, the current file grows by this part of its limit before the next. */
+  private static final int MERGE_RETRY_DIVISOR = 16;
+
+  private final Path directory;
+  private final long maxFileBytes;
+  private final Map<Category, Long> cutoffMillis = new ConcurrentHashMap<>();
+  private final Set<String> machines = ConcurrentHashMap.newKeySet();
+  private volatile boolean hasReadMachines;
+  private long mergeAtBytes;
+
+  AuditFiles(Path directory, long maxFileBytes) {
+    this.directory = directory;
+    this.maxFileBytes = maxFileBytes;
+    mergeAtBytes = maxFileBytes;
+  }
+
+  Path directory() {
+    return directory;
+  }
 
   static long parseMillis(AuditEvent event) {
     return Instant.parse(event.time()).toEpochMilli();
@@ -62,13 +99,11 @@ record AuditFiles(Path directory, long maxFileBytes) {
     StringBuilder lines = new StringBuilder();
     for (Entry entry : entries) {
       String json = new String(Json.encode(entry), UTF_8);
+      machines.add(entry.machine());
       // The line feed comes first, so that a line that a crash has cut does not spoil the next.
       lines.append('\n').append(formatPrefix(json)).append(json).append('}');
     }
     File file = getCurrentFile().toFile();
-    if (file.length() >= maxFileBytes) {
-      Files.move(getCurrentFile(), getPreviousFile(), StandardCopyOption.ATOMIC_MOVE);
-    }
     boolean isNew = !file.exists();
     try (FileOutputStream output = new FileOutputStream(file, true)) {
       output.write(lines.toString().getBytes(UTF_8));
@@ -77,32 +112,102 @@ record AuditFiles(Path directory, long maxFileBytes) {
     if (isNew) {
       DurableFiles.syncDirectory(directory);
     }
+    if (file.length() >= mergeAtBytes) {
+      mergeAtBytes = file.length() + maxFileBytes / MERGE_RETRY_DIVISOR;
+      mergeFiles();
+      mergeAtBytes = maxFileBytes;
+    }
   }
 
-  /** Returns the time before which the limit of size may have dropped events. */
-  long findRetainedSinceMillis() throws IOException {
-    return Files.exists(getPreviousFile())
-        ? Files.readAttributes(getPreviousFile(), BasicFileAttributes.class)
-            .creationTime()
-            .toMillis()
-        : Long.MIN_VALUE;
+  private void mergeFiles() throws IOException {
+    List<Line> lines = new ArrayList<>();
+    Map<Category, Category> categories = new HashMap<>();
+    forEachLine(
+        (line, entry) ->
+            lines.add(
+                new Line(
+                    categories.computeIfAbsent(Category.classifyEvent(entry.event()), each -> each),
+                    parseMillis(entry.event()),
+                    line.getBytes(UTF_8).length + 1)));
+    lines.sort(Comparator.comparingLong(Line::timeMillis));
+    FairQueue<Line> queue = new FairQueue<>();
+    lines.forEach(line -> queue.addItem(line.category(), line, line.sizeBytes()));
+    Map<Category, Long> droppedMillis = new HashMap<>();
+    queue.dropExcess(
+        maxFileBytes, (category, line) -> droppedMillis.put(category, line.timeMillis()));
+    Path merged = directory.resolve("audit.1.jsonl" + DurableFiles.TEMPORARY_SUFFIX);
+    try {
+      try (Writer output = Files.newBufferedWriter(merged)) {
+        forEachLine(
+            (line, entry) -> {
+              if (isAfterCutoff(entry.event(), droppedMillis)) {
+                output.append('\n').append(line);
+              }
+            });
+      }
+      DurableFiles.syncFile(merged);
+      synchronized (this) {
+        Files.move(merged, getPreviousFile(), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncDirectory(directory);
+        Files.delete(getCurrentFile());
+      }
+    } finally {
+      Files.deleteIfExists(merged);
+    }
+    cutoffMillis.putAll(droppedMillis);
+  }
+
+  static boolean isAfterCutoff(AuditEvent event, Map<Category, Long> cutoffMillis) {
+    return parseMillis(event)
+        > cutoffMillis.getOrDefault(Category.classifyEvent(event), Long.MIN_VALUE);
+  }
+
+  /** Returns what this process has dropped. */
+  List<Cutoff> listCutoffs() {
+    return cutoffMillis.entrySet().stream()
+        .map(entry -> new Cutoff(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Returns the machines that have served the stored events. Only the first call reads files. */
+  Set<String> listMachines() throws IOException {
+    if (!hasReadMachines) {
+      forEachEntry(entry -> machines.add(entry.machine()));
+      hasReadMachines = true;
+    }
+    return Set.copyOf(machines);
   }
 
   /** Skips damaged lines. A repair appends old entries, so they are in no order. */
   void forEachEntry(Consumer<Entry> action) throws IOException {
-    for (Path file :
-        Stream.of(getPreviousFile(), getCurrentFile()).filter(Files::exists).toList()) {
-      try (BufferedReader reader =
-          new BufferedReader(new InputStreamReader(Files.newInputStream(file), UTF_8))) {
-        for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-          String json =
-              line.length() > PREFIX_LENGTH ? line.substring(PREFIX_LENGTH, line.length() - 1) : "";
-          if (!json.isEmpty() && line.startsWith(formatPrefix(json))) {
-            action.accept(Json.MAPPER.readValue(json, Entry.class));
-          }
+    forEachLine((_, entry) -> action.accept(entry));
+  }
+
+  private void forEachLine(LineConsumer consumer) throws IOException {
+    try (BufferedReader reader = new BufferedReader(new InputStreamReader(openFiles(), UTF_8))) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        String json =
+            line.length() > PREFIX_LENGTH ? line.substring(PREFIX_LENGTH, line.length() - 1) : "";
+        if (!json.isEmpty() && line.startsWith(formatPrefix(json))) {
+          consumer.acceptLine(line, Json.MAPPER.readValue(json, Entry.class));
         }
       }
     }
+  }
+
+  /** Opens both files at once, so that a merge hides no line. */
+  private synchronized InputStream openFiles() throws IOException {
+    InputStream previous = openFile(getPreviousFile());
+    try {
+      return new SequenceInputStream(previous, openFile(getCurrentFile()));
+    } catch (IOException failure) {
+      previous.close();
+      throw failure;
+    }
+  }
+
+  private static InputStream openFile(Path file) throws IOException {
+    return Files.exists(file) ? Files.newInputStream(file) : InputStream.nullInputStream();
   }
 
   /** Returns the latest {@code limit} events that {@code filter} accepts. */

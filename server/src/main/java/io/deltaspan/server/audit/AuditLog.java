@@ -4,8 +4,11 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.api.AuditEvent;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.repair.AuditCopies;
 import io.deltaspan.server.audit.AuditFiles.Entry;
+import io.deltaspan.server.audit.FairQueue.Category;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
@@ -13,21 +16,20 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores each event on the node that served its request and on two other machines. No request waits
- * for that, so a disk that hangs or is full costs events and not availability.
+ * for that, so a disk that hangs or is full costs events and not availability. The leader's {@link
+ * AuditCopies} says which nodes may store events.
  */
 public final class AuditLog implements AutoCloseable {
 
@@ -57,67 +60,67 @@ public final class AuditLog implements AutoCloseable {
   private static final int MAX_PENDING_COUNT = 4096;
   private static final int CONCURRENT_READ_COUNT = 8;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration REPAIR_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration FULL_CHECK_INTERVAL = Duration.ofMinutes(55);
 
   private final AuditFiles files;
   private final RpcEndpoint endpoint;
   private final String machine;
-  private final Supplier<List<NodeRecord>> nodes;
   private final Map<String, Boolean> recentIds =
       Caffeine.newBuilder().maximumSize(MAX_PENDING_COUNT).<String, Boolean>build().asMap();
-  private final BlockingQueue<Entry> unwritten = new LinkedBlockingQueue<>(MAX_PENDING_COUNT);
-  private final BlockingQueue<Entry> unsent = new LinkedBlockingQueue<>(MAX_PENDING_COUNT);
+  private final FairQueue<Entry> unwritten = new FairQueue<>();
+  private final FairQueue<Entry> unsent = new FairQueue<>();
   private final ExecutorService diskThread = createThread("audit-disk");
   private final ExecutorService senderThread = createThread("audit-sender");
   private final ExecutorService repairThread = createThread("audit-repair");
   private final AuditRepairer repairer;
-  private final Duration repairInterval;
+  private volatile MachineRing ring = MachineRing.EMPTY;
 
-  public AuditLog(
-      Path directory, RpcEndpoint endpoint, String machine, Supplier<List<NodeRecord>> nodes) {
-    this(new AuditFiles(directory, MAX_FILE_BYTES), endpoint, machine, nodes, REPAIR_INTERVAL);
+  public AuditLog(Path directory, RpcEndpoint endpoint, String machine) {
+    this(new AuditFiles(directory, MAX_FILE_BYTES), endpoint, machine, FULL_CHECK_INTERVAL);
   }
 
-  AuditLog(
-      AuditFiles files,
-      RpcEndpoint endpoint,
-      String machine,
-      Supplier<List<NodeRecord>> nodes,
-      Duration repairInterval) {
+  AuditLog(AuditFiles files, RpcEndpoint endpoint, String machine, Duration fullCheckInterval) {
     this.files = files;
-    this.repairInterval = repairInterval;
     this.endpoint = endpoint;
     this.machine = machine;
-    this.nodes = nodes;
-    endpoint.register(APPEND, events -> Stream.of(events).allMatch(this::storeEvent));
+    repairer = new AuditRepairer(files, endpoint, diskThread, fullCheckInterval);
+    endpoint.register(
+        APPEND,
+        entries -> {
+          queueEntries(List.of(entries), unwritten, diskThread, this::writeEvents);
+          return true;
+        });
     endpoint.registerAsync(
         READ, query -> CompletableFuture.supplyAsync(() -> readFiles(query), diskThread));
-    repairer = new AuditRepairer(files, endpoint, machine, diskThread);
-    scheduleRepair();
+    endpoint.registerAsync(AuditCopies.REPAIR, this::startRepair);
   }
 
-  private void scheduleRepair() {
-    CompletableFuture.delayedExecutor(repairInterval.toNanos(), TimeUnit.NANOSECONDS, repairThread)
-        .execute(this::repairCopies);
-  }
-
-  private void repairCopies() {
-    try {
-      repairer.repairCopies(MachineRing.create(nodes.get()));
-    } catch (IOException | DeltaspanException failure) {
-      LOG.warn("cannot repair the audit log: {}", failure.toString());
-    } finally {
-      scheduleRepair();
-    }
+  /** Events that were sent along the former ring are written first, so the repair covers them. */
+  private CompletableFuture<byte[]> startRepair(byte[] nodes) {
+    MachineRing latest =
+        MachineRing.create(List.of(PackedJson.wrapDeflated(nodes).unpack(StorageNode[].class)));
+    ring = latest;
+    return CompletableFuture.runAsync(this::writeEvents, diskThread)
+        .thenApplyAsync(
+            _ -> {
+              try {
+                repairer.repairCopies(latest);
+                return new byte[0];
+              } catch (IOException failure) {
+                LOG.warn("cannot read the audit log: {}", failure.toString());
+                throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.toString());
+              }
+            },
+            repairThread);
   }
 
   private static ExecutorService createThread(String name) {
     return new ThreadPoolExecutor(
         0,
         1,
-        10,
+        1,
         TimeUnit.SECONDS,
-        new LinkedBlockingQueue<>(2 * MAX_PENDING_COUNT),
+        new LinkedBlockingQueue<>(MAX_PENDING_COUNT),
         Thread.ofPlatform().name(name).daemon().factory(),
         new ThreadPoolExecutor.DiscardPolicy());
   }
@@ -125,54 +128,58 @@ public final class AuditLog implements AutoCloseable {
   /** Ignores an event whose id this node has recorded lately. Does not block. */
   public void recordEvent(AuditEvent event) {
     if (recentIds.putIfAbsent(event.eventId(), true) == null) {
-      Entry entry = new Entry(machine, event);
-      var _ = storeEvent(entry);
-      if (unsent.offer(entry)) {
-        senderThread.execute(this::sendEvents);
-      }
+      List<Entry> entries = List.of(new Entry(machine, event));
+      queueEntries(entries, unwritten, diskThread, this::writeEvents);
+      queueEntries(entries, unsent, senderThread, this::sendEvents);
     }
   }
 
-  private boolean storeEvent(Entry entry) {
-    boolean isQueued = unwritten.offer(entry);
-    if (isQueued) {
-      diskThread.execute(this::writeEvents);
+  private static void queueEntries(
+      List<Entry> entries, FairQueue<Entry> queue, Executor thread, Runnable consumer) {
+    synchronized (queue) {
+      if (queue.isEmpty()) {
+        thread.execute(consumer);
+      }
+      entries.forEach(entry -> queue.addItem(Category.classifyEvent(entry.event()), entry, 1));
+      queue.dropExcess(MAX_PENDING_COUNT, (_, _) -> {});
     }
-    return isQueued;
+  }
+
+  private static List<Entry> drainEntries(FairQueue<Entry> queue) {
+    synchronized (queue) {
+      return queue.drainItems();
+    }
   }
 
   private void writeEvents() {
-    List<Entry> events = new ArrayList<>();
+    List<Entry> entries = drainEntries(unwritten);
     try {
-      if (unwritten.drainTo(events) > 0) {
-        files.appendEntries(events);
+      if (!entries.isEmpty()) {
+        files.appendEntries(entries);
       }
     } catch (IOException failure) {
-      LOG.warn("cannot store {} audit events: {}", events.size(), failure.toString());
+      LOG.warn("cannot store {} audit events: {}", entries.size(), failure.toString());
     }
   }
 
-  /** Sends to the machines that follow this one by name, and skips those that fail. */
+  /**
+   * Sends to the replica nodes of this machine, and to the next ones in place of those that fail.
+   */
   private void sendEvents() {
-    List<Entry> events = new ArrayList<>();
-    if (unsent.drainTo(events) == 0) {
-      return;
-    }
-    MachineRing ring = MachineRing.EMPTY;
-    try {
-      ring = MachineRing.create(nodes.get());
-    } catch (DeltaspanException failure) {
-      LOG.warn("cannot copy {} audit events: {}", events.size(), failure.getMessage());
-    }
-    int copyCount = 1;
-    for (StorageNode node : ring.streamFrom(machine).toList()) {
-      if (copyCount < COPY_COUNT
-          && !node.machine().equals(machine)
-          && endpoint
-              .call(node.address(), APPEND, events.toArray(Entry[]::new), TIMEOUT)
-              .exceptionally(_ -> false)
-              .join()) {
+    Entry[] entries = drainEntries(unsent).toArray(Entry[]::new);
+    MachineRing current = ring;
+    Iterator<StorageNode> nodes =
+        Stream.concat(
+                current.listReplicaNodes(machine).stream(), current.listFrom(machine).stream())
+            .distinct()
+            .iterator();
+    for (int copyCount = 0; copyCount < COPY_COUNT && nodes.hasNext(); ) {
+      String address = nodes.next().address();
+      if (address.equals(endpoint.getAddress())
+          || endpoint.call(address, APPEND, entries, TIMEOUT).exceptionally(_ -> false).join()) {
         copyCount++;
+      } else {
+        repairer.requestFullCheck();
       }
     }
   }

@@ -17,28 +17,27 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends this node's entries to those of their replica nodes that lack them. Not thread-safe. */
+/** Sends this node's entries to those of their replica nodes that lack them. One thread repairs. */
 final class AuditRepairer {
   /**
    * What a node stores.
    *
    * @param idHashes sorted hashes of the event ids
-   * @param sinceMillis earlier events are not sent, since they would displace later ones
+   * @param cutoffs earlier events are not sent, since the node would drop them again
    */
-  record Inventory(long[] idHashes, long sinceMillis) {
-    boolean lacksEntry(Entry entry) {
-      return Arrays.binarySearch(idHashes, hashId(entry)) < 0
-          && AuditFiles.parseMillis(entry.event()) >= sinceMillis;
-    }
-  }
+  record Inventory(long[] idHashes, List<AuditFiles.Cutoff> cutoffs) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(AuditRepairer.class);
   private static final RpcMethod<Boolean, Inventory> GET_INVENTORY =
@@ -46,22 +45,26 @@ final class AuditRepairer {
   private static final RpcMethod<Entry[], Boolean> RESTORE =
       RpcMethod.forJson("audit.restore", Entry[].class, Boolean.class);
   private static final int BATCH_ENTRY_COUNT = 1024;
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-  /** One call in this many checks all replica nodes, and so finds damaged lines too. */
-  private static final int FULL_CHECK_PERIOD = 60;
+  /** A call to a node that has just stopped holds up the repair for the nodes that follow it. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final AuditFiles files;
   private final RpcEndpoint endpoint;
-  private final String machine;
+  private final Duration fullCheckInterval;
+  private final AtomicBoolean needsFullCheck = new AtomicBoolean();
   private MachineRing repairedRing = MachineRing.EMPTY;
-  private long callCount;
+  private long fullCheckNanos = System.nanoTime();
 
-  /** {@code diskThread} makes all appends to {@code files}. */
-  AuditRepairer(AuditFiles files, RpcEndpoint endpoint, String machine, Executor diskThread) {
+  /**
+   * @param diskThread makes all appends to {@code files}
+   * @param fullCheckInterval how often all replica nodes are checked, which finds damaged lines
+   */
+  AuditRepairer(
+      AuditFiles files, RpcEndpoint endpoint, Executor diskThread, Duration fullCheckInterval) {
     this.files = files;
     this.endpoint = endpoint;
-    this.machine = machine;
+    this.fullCheckInterval = fullCheckInterval;
     endpoint.registerAsync(
         GET_INVENTORY, _ -> CompletableFuture.supplyAsync(this::readInventory, diskThread));
     endpoint.registerAsync(
@@ -77,7 +80,7 @@ final class AuditRepairer {
     try {
       LongArrayList hashes = new LongArrayList();
       files.forEachEntry(entry -> hashes.add(hashId(entry)));
-      return new Inventory(hashes.longStream().sorted().toArray(), files.findRetainedSinceMillis());
+      return new Inventory(hashes.longStream().sorted().toArray(), files.listCutoffs());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -95,42 +98,61 @@ final class AuditRepairer {
     }
   }
 
-  /** Supplies the nodes that have become replica nodes since the last call without a failure. */
-  void repairCopies(MachineRing ring) throws IOException {
-    if (callCount++ % FULL_CHECK_PERIOD == 0) {
-      repairedRing = MachineRing.EMPTY;
-    }
-    if (ring.equals(repairedRing)) {
-      return;
-    }
-    Set<String> origins = new HashSet<>();
-    files.forEachEntry(entry -> origins.add(entry.machine()));
-    boolean isRepaired = true;
-    for (StorageNode node : ring.nodesByMachine().values()) {
-      List<String> newOrigins =
-          origins.stream()
-              .filter(origin -> ring.listReplicaNodes(origin).contains(node))
-              .filter(origin -> !repairedRing.listReplicaNodes(origin).contains(node))
-              .toList();
-      try {
-        if (!newOrigins.isEmpty() && !node.machine().equals(machine)) {
-          sendMissingEntries(node, newOrigins);
-        }
-      } catch (DeltaspanException failure) {
-        LOG.warn("cannot repair the audit log of {}: {}", node.address(), failure.getMessage());
-        isRepaired = false;
-      }
-    }
-    repairedRing = isRepaired ? ring : MachineRing.EMPTY;
+  /** Makes the next repair check all replica nodes, since one of them has missed an entry. */
+  void requestFullCheck() {
+    needsFullCheck.set(true);
   }
 
-  private void sendMissingEntries(StorageNode node, List<String> origins) throws IOException {
+  /**
+   * Supplies the nodes that have become replica nodes since the last call without a failure. Fails
+   * if one of them may still lack an entry.
+   */
+  void repairCopies(MachineRing ring) throws IOException {
+    MachineRing earlierRing = repairedRing;
+    repairedRing = MachineRing.EMPTY;
+    if (needsFullCheck.getAndSet(false)
+        || System.nanoTime() - fullCheckNanos >= fullCheckInterval.toNanos()) {
+      earlierRing = MachineRing.EMPTY;
+      fullCheckNanos = System.nanoTime();
+    }
+    Map<StorageNode, Set<String>> originsByNode = new HashMap<>();
+    for (String origin : files.listMachines()) {
+      List<StorageNode> earlierNodes = earlierRing.listReplicaNodes(origin);
+      ring.listReplicaNodes(origin).stream()
+          .filter(node -> !earlierNodes.contains(node))
+          .filter(node -> !node.address().equals(endpoint.getAddress()))
+          .forEach(node -> originsByNode.computeIfAbsent(node, _ -> new HashSet<>()).add(origin));
+    }
+    DeltaspanException lastFailure = null;
+    for (Map.Entry<StorageNode, Set<String>> target : originsByNode.entrySet()) {
+      try {
+        sendMissingEntries(target.getKey(), target.getValue());
+      } catch (DeltaspanException failure) {
+        LOG.warn(
+            "cannot repair the audit log of {}: {}",
+            target.getKey().address(),
+            failure.getMessage());
+        lastFailure = failure;
+      }
+    }
+    if (lastFailure != null) {
+      throw lastFailure;
+    }
+    repairedRing = ring;
+  }
+
+  private void sendMissingEntries(StorageNode node, Set<String> origins) throws IOException {
     Inventory inventory =
-        Futures.awaitResult(endpoint.call(node.address(), GET_INVENTORY, true, TIMEOUT));
+        Futures.awaitResult(endpoint.call(node.address(), GET_INVENTORY, true, getTimeout()));
+    Map<FairQueue.Category, Long> cutoffMillis =
+        inventory.cutoffs().stream()
+            .collect(Collectors.toMap(AuditFiles.Cutoff::category, AuditFiles.Cutoff::timeMillis));
     List<Entry> batch = new ArrayList<>();
     files.forEachEntry(
         entry -> {
-          if (origins.contains(entry.machine()) && inventory.lacksEntry(entry)) {
+          if (origins.contains(entry.machine())
+              && Arrays.binarySearch(inventory.idHashes(), hashId(entry)) < 0
+              && AuditFiles.isAfterCutoff(entry.event(), cutoffMillis)) {
             batch.add(entry);
           }
           if (batch.size() == BATCH_ENTRY_COUNT) {
@@ -142,9 +164,13 @@ final class AuditRepairer {
     }
   }
 
+  private Duration getTimeout() {
+    return TIMEOUT.multipliedBy(endpoint.getTimeoutScale());
+  }
+
   private void flushBatch(StorageNode node, List<Entry> batch) {
     Futures.awaitResult(
-        endpoint.call(node.address(), RESTORE, batch.toArray(Entry[]::new), TIMEOUT));
+        endpoint.call(node.address(), RESTORE, batch.toArray(Entry[]::new), getTimeout()));
     batch.clear();
   }
 }

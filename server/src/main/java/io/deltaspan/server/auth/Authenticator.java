@@ -75,6 +75,7 @@ public final class Authenticator {
 
   private final ControlPlane control;
   private final ClusterCredentials credentials;
+  private final Supplier<String> rootToken;
 
   /** Has at most one entry for each token that was ever issued. */
   private final Map<String, Lookup> lookupsByHash = new ConcurrentHashMap<>();
@@ -82,13 +83,24 @@ public final class Authenticator {
   private volatile @Nullable Set<String> earlierHashes;
 
   public Authenticator(ControlPlane control, ClusterCredentials credentials) {
+    this(control, credentials, credentials::clientToken);
+  }
+
+  /** {@code rootToken} replaces that of {@code credentials}, and may change. */
+  public Authenticator(
+      ControlPlane control, ClusterCredentials credentials, Supplier<String> rootToken) {
     this.control = control;
     this.credentials = credentials;
+    this.rootToken = rootToken;
+  }
+
+  public boolean isRootToken(String token) {
+    return isEqual(token, rootToken.get());
   }
 
   /** The root token acts as the user that {@code claimedUser} names; a named token ignores it. */
   public Identity authenticateToken(String token, Supplier<String> claimedUser) {
-    if (isEqual(token, credentials.clientToken())) {
+    if (isRootToken(token)) {
       return new Identity(claimedUser.get(), Role.ADMIN, Priority.HIGH);
     }
     Matcher named = NAMED_TOKEN.matcher(token);
@@ -156,7 +168,7 @@ public final class Authenticator {
     Grant grant =
         new Grant(
             user,
-            isEqual(creatorToken, credentials.clientToken()) ? null : hashToken(creatorToken),
+            isRootToken(creatorToken) ? null : hashToken(creatorToken),
             nowMillis,
             nowMillis + 1000 * seconds);
     String content = Base64.getUrlEncoder().withoutPadding().encodeToString(Json.encode(grant));
@@ -167,7 +179,7 @@ public final class Authenticator {
 
   /** The signature covers the root token, so that replacing that one ends its dashboard tokens. */
   private String signGrant(String content) {
-    return signText("dashboard", content + "\n" + credentials.clientToken());
+    return signText("dashboard", content + "\n" + rootToken.get());
   }
 
   private Identity requireValid(String hash) {

@@ -14,21 +14,26 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.server.audit.AuditLog;
-import io.netty.handler.codec.http.HttpRequest;
+import io.deltaspan.server.auth.Authenticator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Decides which requests the audit log records, and serves it and the users' storage. */
-public record AuditRoutes(ControlPlane control, AuditLog log) implements ApiServer.RequestObserver {
+public record AuditRoutes(ControlPlane control, Authenticator authenticator, AuditLog log)
+    implements ApiServer.RequestObserver {
   /** The requests other than {@code GET} that change and export nothing, or only prepare a load. */
   private static final Pattern UNRECORDED_PATH =
       Pattern.compile("/v1/uploads.*|.*/(load-preview|prune-plan|compare)");
 
+  private static final Pattern PATH_PARAMETER = Pattern.compile("\\{\\w+}");
   private static final int MAX_TEXT_LENGTH = 300;
+  private static final int MAX_QUERY_VALUE_LENGTH = 100;
   private static final int DEFAULT_LIMIT = 1000;
   private static final int MAX_LIMIT = 10_000;
 
@@ -89,7 +94,6 @@ public record AuditRoutes(ControlPlane control, AuditLog log) implements ApiServ
       return;
     }
     long nowMillis = System.currentTimeMillis();
-    HttpRequest head = request.getExchange().getHead();
     String action = route.description().operationId();
     String outcome = code == null ? "OK" : code.name();
     String detail =
@@ -101,30 +105,71 @@ public record AuditRoutes(ControlPlane control, AuditLog log) implements ApiServ
           case ServerExport export -> export.directory();
           default -> "";
         };
-    // The attempts and polls of one call are one event, and so are a minute's pieces or refusals.
+    String description = describeRequest(route, request);
+    Boolean isRoot = authenticator.isRootToken(request.getToken()) ? true : null;
+    long minute = nowMillis / Duration.ofMinutes(1).toMillis();
     Object repetition =
         isRefusal || route.template().endsWith("/export-piece")
-            ? nowMillis / Duration.ofMinutes(1).toMillis()
-            : head.headers().get(ApiRequest.REQUEST_ID_HEADER, UUID.randomUUID().toString());
-    // Without a token, a sender must not be able to displace the log by varying the path.
-    String target = user == null ? detail : head.uri().replaceFirst("\\?.*", "");
+            ? minute
+            : identifyCall(request, response, minute);
+    // Without a token, a sender must not be able to add events by varying the path.
+    String target = user == null ? "" : description;
     String eventId =
         UUID.nameUUIDFromBytes(
-                Json.encode(Arrays.asList(user, action, target, outcome, repetition, detail)))
+                Json.encode(
+                    Arrays.asList(user, isRoot, action, target, outcome, repetition, detail)))
             .toString();
     log.recordEvent(
         new AuditEvent(
             eventId,
             Instant.ofEpochMilli(nowMillis).toString(),
-            user == null ? null : cleanText(user),
+            user == null ? null : cleanText(user, MAX_TEXT_LENGTH),
+            isRoot,
             action,
-            cleanText(head.method() + " " + head.uri()),
+            description,
             outcome,
-            cleanText(detail)));
+            cleanText(detail, MAX_TEXT_LENGTH)));
+  }
+
+  /**
+   * Returns what is equal for the attempts of one call. The client's request id counts only where
+   * the rest of the event identifies the effect: a change names its object by a unique id, and a
+   * failure has none. Every response with data is an event of its own.
+   */
+  private static Object identifyCall(ApiRequest request, Object response, long minute) {
+    String uniqueId = UUID.randomUUID().toString();
+    String requestId =
+        request.getExchange().getHead().headers().get(ApiRequest.REQUEST_ID_HEADER, uniqueId);
+    return switch (response) {
+      case Job _, Token _, DeltaspanException _ -> requestId;
+      case ServerExport export when !export.state().equals("complete") ->
+          List.of(requestId, minute);
+      default -> response == Route.NO_CONTENT ? requestId : uniqueId;
+    };
+  }
+
+  /** Uses the values that the route has parsed, so that no padding or encoding hides them. */
+  private static String describeRequest(Route route, ApiRequest request) {
+    String path =
+        PATH_PARAMETER
+            .matcher(route.template())
+            .replaceFirst(
+                _ ->
+                    Matcher.quoteReplacement(
+                        cleanText(request.getPathParameter(), MAX_TEXT_LENGTH)));
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    for (String name : route.listQueryNames()) {
+      request
+          .findQueryParameter(name)
+          .ifPresent(value -> query.add(name + "=" + cleanText(value, MAX_QUERY_VALUE_LENGTH)));
+    }
+    return route.method() + " " + path + query;
   }
 
   /** Users' text must not reach a terminal as control characters. */
-  private static String cleanText(String text) {
-    return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)).replaceAll("\\p{Cc}", "?");
+  private static String cleanText(String text, int maxLength) {
+    int length = Math.min(text.codePointCount(0, text.length()), maxLength);
+    return text.substring(0, text.offsetByCodePoints(0, length))
+        .replaceAll("[\\p{Cc}\\p{Cf}]", "?");
   }
 }

@@ -76,6 +76,7 @@ public final class CatalogViews {
         view.health().underReplicatedCount(),
         view.health().lostCount(),
         view.health().misplacedCount(),
+        view.pendingAuditCount(),
         view.disk().capacityBytes(),
         view.disk().headroomBytes(),
         view.writeRefusal(),

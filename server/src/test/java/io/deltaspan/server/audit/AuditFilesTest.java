@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AuditFilesTest {
   @TempDir Path directory;
@@ -21,6 +23,7 @@ class AuditFilesTest {
         "" + index,
         Instant.ofEpochSecond(index).toString(),
         "ada",
+        null,
         "deleteJob",
         "DELETE /",
         "OK",
@@ -59,10 +62,35 @@ class AuditFilesTest {
     AuditFiles files = new AuditFiles(directory, 1000);
     for (int index = 0; index < 100; index++) {
       files.appendEntries(List.of(createEntry(index)));
+      assertThat(directory.toFile().listFiles())
+          .hasSizeBetween(1, 2)
+          .allMatch(file -> file.length() <= 1000);
     }
-    assertThat(directory.toFile().listFiles()).hasSize(2).allMatch(file -> file.length() < 1300);
     assertThat(files.readEvents(_ -> true, 5))
         .isEqualTo(IntStream.range(95, 100).mapToObj(AuditFilesTest::createEvent).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "eve, , deleteJob, OK",
+    ", , deleteJob, UNAUTHORIZED",
+    "ada, true, deleteJob, OK",
+    "ada, , deleteJob, NOT_FOUND",
+    "ada, , exportJob, OK"
+  })
+  void keepsEventsBesideAFloodOfOthers(String user, Boolean isRoot, String action, String outcome)
+      throws IOException {
+    AuditFiles files = new AuditFiles(directory, 2000);
+    files.appendEntries(List.of(createEntry(0), createEntry(1)));
+    for (int index = 2; index < 100; index++) {
+      String time = Instant.ofEpochSecond(index).toString();
+      AuditEvent event = new AuditEvent("" + index, time, user, isRoot, action, "/", outcome, "");
+      files.appendEntries(List.of(new AuditFiles.Entry("a", event)));
+    }
+    assertThat(files.readEvents(_ -> true, 100))
+        .hasSizeLessThan(30)
+        .extracting(AuditEvent::eventId)
+        .contains("0", "1", "99");
   }
 
   @Test

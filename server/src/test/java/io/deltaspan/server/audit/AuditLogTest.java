@@ -5,7 +5,9 @@ import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.AuditEvent;
+import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.repair.AuditCopies;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.testing.MemoryNetwork;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -56,6 +58,30 @@ class AuditLogTest {
   }
 
   @Test
+  void hasCopiedTheEventsOfDrainingMachinesWhenTheRepairReturns() {
+    IntStream.range(0, 6).forEach(this::startNode);
+    repairCopies(List.of(0, 1, 2, 3, 4, 5));
+    List<AuditEvent> expected = List.of(createEvent(0));
+    nodes.get(0).log().recordEvent(expected.getFirst());
+
+    repairCopies(List.of(3, 4, 5));
+
+    assertThat(List.of(3, 4, 5))
+        .allSatisfy(index -> assertThat(listEvents(index)).isEqualTo(expected));
+  }
+
+  @Test
+  void storesTheCopiesOfAnEventInDistinctZones() {
+    List<StorageNode> machines =
+        IntStream.range(0, 6)
+            .mapToObj(index -> new StorageNode(index, "m" + index, "zone" + index / 2, "", 0, ""))
+            .toList();
+    assertThat(MachineRing.create(machines).listReplicaNodes("m2"))
+        .extracting(StorageNode::machine)
+        .containsExactly("m2", "m4", "m0");
+  }
+
+  @Test
   void replacesADamagedLine() throws IOException {
     IntStream.range(0, 3).forEach(this::startNode);
     List<AuditEvent> expected = List.of(createEvent(0));
@@ -85,12 +111,13 @@ class AuditLogTest {
     List<NodeRecord> records = new ArrayList<>();
     for (int index = 0; index < files.size(); index++) {
       RpcEndpoint endpoint = network.openEndpoint("node" + index + ":1");
-      repairers.add(
-          new AuditRepairer(files.get(index), endpoint, "machine" + index, Runnable::run));
+      repairers.add(new AuditRepairer(files.get(index), endpoint, Runnable::run, Duration.ZERO));
       records.add(createRecord(index, endpoint));
     }
 
-    repairers.getFirst().repairCopies(MachineRing.create(records));
+    repairers
+        .getFirst()
+        .repairCopies(MachineRing.create(records.stream().map(NodeRecord::node).toList()));
     assertThat(listEntries(small)).isEqualTo(retained);
     assertThat(listEntries(partial)).containsExactlyInAnyOrderElementsOf(listEntries(source));
   }
@@ -120,8 +147,7 @@ class AuditLogTest {
   private void startNode(int index) {
     RpcEndpoint endpoint = network.openEndpoint("node" + index + ":1");
     AuditFiles files = createFiles(32 << 20);
-    AuditLog log =
-        new AuditLog(files, endpoint, "machine" + index, this::listRecords, Duration.ofMillis(20));
+    AuditLog log = new AuditLog(files, endpoint, "machine" + index, Duration.ofMillis(500));
     nodes.put(index, new Node(createRecord(index, endpoint), endpoint, files, log));
   }
 
@@ -139,13 +165,31 @@ class AuditLogTest {
     for (int index : indexes) {
       waitUntil(
           "node " + index + " has the events",
-          () ->
-              listEntries(nodes.get(index).files()).stream()
-                  .map(AuditFiles.Entry::event)
-                  .distinct()
-                  .sorted(AuditFiles.EVENT_ORDER)
-                  .toList()
-                  .equals(expected));
+          () -> {
+            repairCopies(List.copyOf(nodes.keySet()));
+            return listEvents(index).equals(expected);
+          });
+    }
+  }
+
+  private List<AuditEvent> listEvents(int index) {
+    return listEntries(nodes.get(index).files()).stream()
+        .map(AuditFiles.Entry::event)
+        .distinct()
+        .sorted(AuditFiles.EVENT_ORDER)
+        .toList();
+  }
+
+  /** Calls every node like a leader for which only those of {@code indexes} may store events. */
+  private void repairCopies(List<Integer> indexes) {
+    byte[] request =
+        PackedJson.pack(indexes.stream().map(index -> nodes.get(index).record().node()).toList())
+            .getDeflated();
+    for (Node node : nodes.values()) {
+      RpcEndpoint endpoint = node.endpoint();
+      endpoint
+          .call(endpoint.getAddress(), AuditCopies.REPAIR, request, Duration.ofMinutes(1))
+          .join();
     }
   }
 
