@@ -23,6 +23,15 @@ public final class Futures {
     }
   }
 
+  /** Like {@link #awaitResult}, for a future with no other consumer: an interrupt cancels it. */
+  public static <T> T awaitOrCancel(Future<T> future) {
+    try {
+      return awaitResult(future);
+    } finally {
+      future.cancel(true);
+    }
+  }
+
   /** Returns all results in order. The first failure, or a cancellation, cancels the rest. */
   public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
     CompletableFuture<List<T>> results =

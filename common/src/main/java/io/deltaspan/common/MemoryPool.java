@@ -3,14 +3,19 @@ package io.deltaspan.common;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 
 /**
  * A number of bytes that threads reserve, in order of arrival, before they allocate them. A
  * collective stage withdraws its share from the pool for as long as it runs.
+ *
+ * <p>Holders never wait for each other: of two that need more than is free, the older waits, ahead
+ * of all that hold nothing, and the younger is refused at once.
  */
 public final class MemoryPool {
   /** What a reservation does if the stages leave less than its size. */
@@ -53,6 +58,7 @@ public final class MemoryPool {
   private final Deque<Reservation> waiting = new ArrayDeque<>();
   private long reservedBytes;
   private long exactBytes;
+  private long reservationCount;
   private volatile long responseBytes;
   private volatile long stageBytes;
 
@@ -153,6 +159,9 @@ public final class MemoryPool {
     private long heldBytes;
     private long requestedBytes;
 
+    /** The order in which the holders got their first bytes. */
+    private long sequenceNumber;
+
     private Reservation(Kind kind) {
       this.kind = kind;
     }
@@ -161,18 +170,42 @@ public final class MemoryPool {
      * Holds {@code sizeBytes}, or the most that its kind can get if that is smaller. Fails with
      * {@code BUSY} if the growth is not available within {@code timeout}.
      */
-    @SuppressWarnings("NonAtomicVolatileUpdate")
     public void resize(long sizeBytes, Duration timeout) {
       lock.lock();
       try {
         long newBytes = sizeBytes <= heldBytes ? sizeBytes : awaitGrowth(sizeBytes, timeout);
-        long growthBytes = newBytes - heldBytes;
-        responseBytes += isResponse() ? growthBytes : 0;
-        reservedBytes += isResponse() ? 0 : growthBytes;
-        exactBytes += kind == Kind.EXACT ? growthBytes : 0;
-        heldBytes = newBytes;
+        setHeldBytes(newBytes);
       } finally {
         changed.signalAll();
+        lock.unlock();
+      }
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    private void setHeldBytes(long newBytes) {
+      long growthBytes = newBytes - heldBytes;
+      responseBytes += isResponse() ? growthBytes : 0;
+      reservedBytes += isResponse() ? 0 : growthBytes;
+      exactBytes += kind == Kind.EXACT ? growthBytes : 0;
+      sequenceNumber = heldBytes == 0 ? reservationCount++ : sequenceNumber;
+      heldBytes = newBytes;
+    }
+
+    /**
+     * Holds at least {@code sizeBytes} if they are free, and otherwise returns false. Any thread
+     * may call it; it fails while the reservation is empty, or while it or an older holder waits.
+     */
+    public boolean tryGrowing(long sizeBytes) {
+      lock.lock();
+      try {
+        if (sizeBytes > heldBytes && heldBytes > 0 && !waiting.contains(this) && !hasOlderRival()) {
+          requestedBytes = sizeBytes;
+          if (fitsBesideStages() && fitsBesideOthers()) {
+            setHeldBytes(Math.max(heldBytes, getTargetBytes()));
+          }
+        }
+        return sizeBytes <= heldBytes;
+      } finally {
         lock.unlock();
       }
     }
@@ -189,6 +222,10 @@ public final class MemoryPool {
     private long awaitGrowth(long sizeBytes, Duration timeout) {
       requestedBytes = sizeBytes;
       waiting.add(this);
+      if (heldBytes > 0) {
+        // A younger holder that waits must give way.
+        changed.signalAll();
+      }
       try {
         for (long remainingNanos = timeout.toNanos(); ; ) {
           if (isNext() && fitsBesideOthers()) {
@@ -197,8 +234,10 @@ public final class MemoryPool {
           if (!fitsBesideStages() && (kind == Kind.EXACT || remainingNanos <= 0)) {
             throw createStageRefusal();
           }
-          if (remainingNanos <= 0) {
-            throw createBusy("other requests use all of this node's memory for " + purpose);
+          if (remainingNanos <= 0 || (heldBytes > 0 && hasOlderRival())) {
+            throw createBusy(
+                "other requests use all of this node's memory for %s, of which this one needs %d MiB"
+                    .formatted(purpose, Math.ceilDiv(getTargetBytes(), 1 << 20)));
           }
           remainingNanos = changed.awaitNanos(remainingNanos);
         }
@@ -219,12 +258,26 @@ public final class MemoryPool {
           requestedBytes, isResponse() ? capacityBytes / RESPONSE_DIVISOR : getLimitBytes());
     }
 
+    /** Returns the waiting reservations that take from the same memory, in order of arrival. */
+    private Stream<Reservation> streamRivals() {
+      return waiting.stream().filter(other -> other.isResponse() == isResponse());
+    }
+
+    private boolean hasOlderRival() {
+      return streamRivals()
+          .anyMatch(
+              other ->
+                  other.heldBytes > 0
+                      && other.sequenceNumber < sequenceNumber
+                      && other.fitsBesideStages());
+    }
+
     private boolean isNext() {
-      return waiting.stream()
-          .filter(other -> other.isResponse() == isResponse() && other.fitsBesideStages())
-          .findFirst()
-          .filter(this::equals)
-          .isPresent();
+      if (heldBytes > 0) {
+        return fitsBesideStages() && !hasOlderRival();
+      }
+      List<Reservation> rivals = streamRivals().filter(Reservation::fitsBesideStages).toList();
+      return rivals.indexOf(this) == 0 && rivals.stream().allMatch(other -> other.heldBytes == 0);
     }
 
     private boolean fitsBesideStages() {

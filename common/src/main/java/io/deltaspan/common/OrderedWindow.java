@@ -19,7 +19,7 @@ public final class OrderedWindow {
 
   /**
    * Starts a task per item while fewer than {@code windowSize} results are unconsumed. The first
-   * failure cancels the others.
+   * failure, or an interrupt, cancels the others.
    */
   public static <T, R> void runTasks(
       Iterator<T> items, IntSupplier windowSize, Function<T, Future<R>> starter, Sink<R> sink)
@@ -30,7 +30,7 @@ public final class OrderedWindow {
         while (items.hasNext() && window.size() < Math.max(1, windowSize.getAsInt())) {
           window.add(starter.apply(items.next()));
         }
-        sink.acceptResult(Futures.awaitResult(window.remove()));
+        sink.acceptResult(Futures.awaitOrCancel(window.remove()));
       }
     } finally {
       window.forEach(task -> task.cancel(true));

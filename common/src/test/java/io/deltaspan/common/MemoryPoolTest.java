@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(60)
 class MemoryPoolTest {
   private final MemoryPool pool = new MemoryPool(1000, "tests");
 
@@ -53,6 +56,54 @@ class MemoryPoolTest {
       assertThat(stage.usableBytes()).isEqualTo(500);
     }
     assertThat(pool.reserveForStage(1000, Duration.ZERO).usableBytes()).isEqualTo(850);
+  }
+
+  /** Returns once {@code action} waits on another thread. */
+  private static FutureTask<?> startWaiting(Runnable action) throws InterruptedException {
+    FutureTask<?> task = new FutureTask<>(action, null);
+    Thread thread = Thread.ofPlatform().daemon().start(task);
+    while (thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.sleep(1);
+    }
+    return task;
+  }
+
+  @Test
+  void refusesTheYoungerOfTwoGrowingHoldersAtOnce() throws InterruptedException {
+    MemoryPool.Reservation older = pool.reserveBytes(500, Duration.ZERO);
+    MemoryPool.Reservation younger = pool.reserveBytes(400, Duration.ZERO);
+    FutureTask<?> growth = startWaiting(() -> older.resize(700, Duration.ofDays(1)));
+    assertThat(younger.tryGrowing(401)).isFalse();
+    assertThatThrownBy(() -> younger.resize(700, Duration.ofDays(1)))
+        .hasMessageContaining("needs 1 MiB");
+    younger.close();
+    Futures.awaitResult(growth);
+  }
+
+  @Test
+  void endsTheWaitOfAYoungerHolderWhenAnOlderOneWaits() throws InterruptedException {
+    MemoryPool.Reservation older = pool.reserveBytes(500, Duration.ZERO);
+    FutureTask<?> growth =
+        startWaiting(
+            () -> {
+              try (MemoryPool.Reservation younger = pool.reserveBytes(400, Duration.ZERO)) {
+                younger.resize(700, Duration.ofDays(1));
+              }
+            });
+    older.resize(700, Duration.ofDays(1));
+    assertThatThrownBy(() -> Futures.awaitResult(growth)).hasMessageContaining("retry later");
+  }
+
+  @Test
+  void growsAHolderAheadOfAReservationThatWaitsForItsMemory() throws InterruptedException {
+    MemoryPool.Reservation holder = pool.reserveBytes(500, Duration.ZERO);
+    FutureTask<?> newcomer = startWaiting(() -> pool.reserveBytes(600, Duration.ofDays(1)));
+    holder.resize(700, Duration.ZERO);
+    assertThat(holder.tryGrowing(1000)).isTrue();
+    assertThat(holder.tryGrowing(1001)).isFalse();
+    holder.close();
+    Futures.awaitResult(newcomer);
+    assertThat(holder.tryGrowing(1)).as("growth after closing").isFalse();
   }
 
   @Test

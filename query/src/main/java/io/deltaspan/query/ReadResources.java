@@ -23,6 +23,7 @@ import java.util.function.Supplier;
  *     cannot be preempted
  * @param preloads fills the caches for later lookups
  * @param tables a queue of its own, so that a table does not wait for a whole export
+ * @param routes for the rounds of many pairs, which a table does not wait for either
  * @param memory the node's budget, which reads share with jobs
  * @param fileSplits limits server-side exports to half of the memory for responses, since a hung
  *     directory never releases theirs
@@ -35,6 +36,7 @@ public record ReadResources(
     TaskExecutor.Queue preloads,
     TaskExecutor.Queue tables,
     TaskExecutor.Queue exports,
+    TaskExecutor.Queue routes,
     MemoryPool memory,
     MemoryPool fileSplits,
     long requestBytes)
@@ -54,6 +56,7 @@ public record ReadResources(
         lookupThreads,
         lookupThreads.createQueue(Priority.NORMAL),
         tasks.createQueue(Priority.LOW),
+        tasks.createQueue(Priority.NORMAL),
         tasks.createQueue(Priority.NORMAL),
         tasks.createQueue(Priority.NORMAL),
         tasks.getMemory(),

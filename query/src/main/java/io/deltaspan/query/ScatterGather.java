@@ -2,6 +2,8 @@ package io.deltaspan.query;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.common.LoadBalancer;
 import io.deltaspan.storage.BlobId;
@@ -17,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -25,7 +29,8 @@ import java.util.stream.Stream;
 /**
  * Runs the requests of a read on the nodes that store their data, with one call per node. If a call
  * fails or is late, its requests also go to their next replica nodes, and the first answers win.
- * The last resort is this node, which can read any replica. Requests must be idempotent.
+ * The last resort is this node, which can read any replica. Requests must be idempotent. A request
+ * that exceeds a node's memory is not repeated, since it would exhaust the other nodes too.
  *
  * <p>A call is late relative to the others of its {@link Read}, and only once half of those have
  * ended, so that work which is slow everywhere is not duplicated (journal/scatter-gather.md).
@@ -67,7 +72,13 @@ public final class ScatterGather {
 
   /** A handler that all nodes have registered. */
   public record Service<Q, R>(
-      RpcMethod<List<Q>, List<R>> method, Function<Q, CompletableFuture<R>> handler) {}
+      RpcMethod<Call<Q>, List<R>> method, Function<Q, CompletableFuture<R>> handler) {}
+
+  /** The requests for one node, with the random id by which the caller can cancel them. */
+  public record Call<Q>(long callId, List<Q> requests) {}
+
+  private static final RpcMethod<Long, Boolean> CANCEL =
+      RpcMethod.forJson("query.cancel", Long.class, Boolean.class);
 
   /** A read with at most this many calls hedges them without waiting for half of them to end. */
   private static final int MAX_SMALL_CALL_COUNT = 4;
@@ -84,26 +95,63 @@ public final class ScatterGather {
   /** A lookup has too few calls for a median of its own. */
   private final HedgedCaller lookupCaller;
 
+  private final Map<Long, CompletableFuture<?>> runningCalls = new ConcurrentHashMap<>();
+
   /** {@code locator} returns the addresses of a part's live replica nodes, in a stable order. */
   public ScatterGather(RpcEndpoint endpoint, Function<BlobId, List<String>> locator) {
     this.endpoint = endpoint;
     this.locator = locator;
     lookupCaller = new HedgedCaller(endpoint, Workload.LOOKUP.minHedgeDelay);
+    endpoint.register(
+        CANCEL,
+        callId -> {
+          CompletableFuture<?> call = runningCalls.get(callId);
+          return call != null && call.cancel(false);
+        });
   }
 
   /** {@code handler} starts one request, normally as a task. Those of a call run concurrently. */
   public <Q, R> Service<Q, R> registerService(
       RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    return registerBatchService(
+        method.name(), createListCodec(method.requestCodec()), method.responseCodec(), handler);
+  }
+
+  /** Like {@link #registerService}, with one codec for the requests that go to a node together. */
+  public <Q, R> Service<Q, R> registerBatchService(
+      String name,
+      RpcMethod.Codec<List<Q>> listCodec,
+      RpcMethod.Codec<R> responseCodec,
+      Function<Q, CompletableFuture<R>> handler) {
+    RpcMethod.Codec<Call<Q>> callCodec =
+        new RpcMethod.Codec<>(
+            call ->
+                new ByteWriter()
+                    .putLong(call.callId())
+                    .putByteArray(listCodec.encoder().apply(call.requests()))
+                    .toByteArray(),
+            content -> {
+              ByteReader input = new ByteReader(content);
+              return new Call<>(input.getLong(), listCodec.decoder().apply(input.getByteArray()));
+            });
     Service<Q, R> service =
-        new Service<>(
-            new RpcMethod<>(
-                method.name(),
-                createListCodec(method.requestCodec()),
-                createListCodec(method.responseCodec())),
-            handler);
-    endpoint.register(
-        service.method(), requests -> Futures.awaitResult(runLocally(service, requests)));
+        new Service<>(new RpcMethod<>(name, callCodec, createListCodec(responseCodec)), handler);
+    endpoint.register(service.method(), call -> serveCall(service, call));
     return service;
+  }
+
+  private <Q, R> List<R> serveCall(Service<Q, R> service, Call<Q> call) {
+    CompletableFuture<List<R>> responses = runLocally(service, call.requests());
+    runningCalls.put(call.callId(), responses);
+    try {
+      return Futures.awaitResult(responses);
+    } catch (DeltaspanException failure) {
+      throw responses.isCancelled()
+          ? new DeltaspanException(ErrorCode.UNAVAILABLE, "the caller has cancelled the call")
+          : failure;
+    } finally {
+      runningCalls.remove(call.callId());
+    }
   }
 
   private static <T> RpcMethod.Codec<List<T>> createListCodec(RpcMethod.Codec<T> codec) {
@@ -131,6 +179,11 @@ public final class ScatterGather {
     } catch (RuntimeException failure) {
       return CompletableFuture.failedFuture(failure);
     }
+  }
+
+  /** Returns the calls of other nodes that this one serves now. */
+  int countRunningCalls() {
+    return runningCalls.size();
   }
 
   public String getAddress() {
@@ -171,7 +224,7 @@ public final class ScatterGather {
   /** Returns the responses to {@code requests}, which are a whole read, in their order. */
   public <Q, R> List<R> gatherResponses(
       Workload workload, Service<Q, R> service, List<Request<Q>> requests) {
-    return Futures.awaitResult(startRead(workload).scatterRequests(service, requests));
+    return startRead(workload).gatherResponses(service, requests);
   }
 
   /** Calls of similar durations. Thread-safe. */
@@ -191,6 +244,11 @@ public final class ScatterGather {
           workload == Workload.LOOKUP
               ? lookupCaller
               : new HedgedCaller(endpoint, workload.minHedgeDelay);
+    }
+
+    /** Awaits {@link #scatterRequests}. An interrupt ends the calls. */
+    public <Q, R> List<R> gatherResponses(Service<Q, R> service, List<Request<Q>> requests) {
+      return Futures.awaitOrCancel(scatterRequests(service, requests));
     }
 
     /** Returns the responses in the order of {@code requests}. Cancelling it ends the calls. */
@@ -255,17 +313,39 @@ public final class ScatterGather {
         Service<Q, R> service, List<Routed<Q>> requests) {
       String first = requests.getFirst().addresses().getFirst();
       boolean hasOthers = requests.stream().anyMatch(request -> request.addresses().size() > 1);
+      CompletableFuture<Throwable> exhaustion = new CompletableFuture<>();
       CompletableFuture<List<R>> responses =
           caller.callInOrder(
               (hasOthers ? List.of(first, OTHER_REPLICA_NODES) : List.of(first)).iterator(),
               address ->
-                  address.equals(first)
-                      ? callNode(service, first, requests.stream().map(Routed::content).toList())
-                      : callFirstAddresses(
-                          service, requests.stream().map(this::dropFirstAddress).toList()),
+                  divertExhaustion(
+                      address.equals(first)
+                          ? callNode(
+                              service, first, requests.stream().map(Routed::content).toList())
+                          : callFirstAddresses(
+                              service, requests.stream().map(this::dropFirstAddress).toList()),
+                      exhaustion),
               this::adjustDelay);
+      var _ = exhaustion.thenAccept(responses::completeExceptionally);
       var _ = responses.whenComplete((_, _) -> endedCount.incrementAndGet());
       return responses;
+    }
+
+    /** Returns {@code call}, except that a lack of memory completes {@code exhaustion} instead. */
+    private <R> CompletableFuture<R> divertExhaustion(
+        CompletableFuture<R> call, CompletableFuture<Throwable> exhaustion) {
+      CompletableFuture<R> attempt = new CompletableFuture<>();
+      var _ =
+          call.handle(
+              (response, failure) ->
+                  failure == null
+                      ? attempt.complete(response)
+                      : DeltaspanException.from(failure).getCode()
+                              == ErrorCode.INSUFFICIENT_CAPACITY
+                          ? exhaustion.complete(failure)
+                          : attempt.completeExceptionally(failure));
+      var _ = attempt.whenComplete((_, _) -> call.cancel(false));
+      return attempt;
     }
 
     private <Q> Routed<Q> dropFirstAddress(Routed<Q> request) {
@@ -277,9 +357,21 @@ public final class ScatterGather {
 
     private <Q, R> CompletableFuture<List<R>> callNode(
         Service<Q, R> service, String address, List<Q> requests) {
-      return address.equals(endpoint.getAddress())
-          ? runLocally(service, requests)
-          : endpoint.call(address, service.method(), requests, workload.timeout);
+      if (address.equals(endpoint.getAddress())) {
+        return runLocally(service, requests);
+      }
+      long callId = ThreadLocalRandom.current().nextLong();
+      CompletableFuture<List<R>> responses =
+          endpoint.call(address, service.method(), new Call<>(callId, requests), workload.timeout);
+      var _ =
+          responses.whenComplete(
+              (_, _) -> {
+                // The node drops the tasks that have not started. Those of a lookup end sooner.
+                if (responses.isCancelled() && workload != Workload.LOOKUP) {
+                  var _ = endpoint.call(address, CANCEL, callId, Workload.LOOKUP.timeout);
+                }
+              });
+      return responses;
     }
 
     /**

@@ -14,9 +14,11 @@ import io.deltaspan.transport.rpc.RpcMethod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 class ScatterGatherTest {
   private static final int REPLICA_NODE_COUNT = 8;
   private static final int PART_COUNT = 64;
+  private static final int OVERSIZED_PART = -2;
   private static final RpcMethod<Integer, String> METHOD =
       RpcMethod.forJson("test", Integer.class, String.class);
 
@@ -62,6 +65,9 @@ class ScatterGatherTest {
   }
 
   private static String answer(int part, String address) {
+    if (part == OVERSIZED_PART) {
+      throw new OutOfMemoryError();
+    }
     if (part < 0) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, "no such part");
     }
@@ -122,6 +128,39 @@ class ScatterGatherTest {
                 executors.getFirst().gatherResponses(Workload.TABLE, services.getFirst(), requests))
         .hasMessageContaining("no such part");
     assertThat(calledAddresses).containsExactly("node1");
+  }
+
+  @Test
+  void doesNotRepeatRequestThatExhaustsAHeap() {
+    List<Request<Integer>> requests = List.of(new Request<>(new BlobId(1, 0), OVERSIZED_PART));
+    assertThatThrownBy(
+            () ->
+                executors.getFirst().gatherResponses(Workload.TABLE, services.getFirst(), requests))
+        .hasMessageContaining(DeltaspanException.OUT_OF_MEMORY_MESSAGE);
+    assertThat(calledAddresses).containsExactly("node1");
+  }
+
+  @Test
+  void cancelsRemoteTaskWhenTheReaderIsInterrupted() throws InterruptedException {
+    CompletableFuture<String> task = new CompletableFuture<>();
+    RpcMethod<Integer, String> method = RpcMethod.forJson("hang", Integer.class, String.class);
+    var _ = executors.get(1).registerService(method, _ -> task);
+    ScatterGather.Service<Integer, String> service =
+        executors.getFirst().registerService(method, _ -> new CompletableFuture<>());
+    List<Request<Integer>> requests = List.of(new Request<>(new BlobId(1, 0), 0));
+    Thread reader =
+        Thread.ofPlatform()
+            .start(
+                new FutureTask<>(
+                    () ->
+                        executors
+                            .getFirst()
+                            .gatherResponses(Workload.BACKGROUND, service, requests)));
+    while (executors.get(1).countRunningCalls() == 0) {
+      Thread.sleep(1);
+    }
+    reader.interrupt();
+    assertThatThrownBy(task::join).isInstanceOf(CancellationException.class);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.deltaspan.engine.path;
 
 import io.deltaspan.engine.path.PathCells.CellVertices;
+import io.deltaspan.engine.path.PathCells.PageStart;
 import io.deltaspan.engine.path.PathCells.Trace;
 import io.deltaspan.engine.route.ArcKind;
 import io.deltaspan.engine.strategy.SourceDistances;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * serves one request.
  */
 public final class CellTracer {
+  private static final Trace NO_ARCS = new Trace(new long[0], List.of(), Trace.END);
+
   private final SnapshotLayout snapshot;
   private final PartSource cells;
   private final DistanceLayout arithmetic;
@@ -37,6 +40,7 @@ public final class CellTracer {
   private final IntPredicate isLocalCell;
   private final long minHubKey;
   private final Int2ObjectMap<IncomingEdges> edgesOfCell = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<HubWeights> weightsOfCell = new Int2ObjectOpenHashMap<>();
 
   /**
    * A route is traced into the cells that satisfy {@code isLocalCell}. {@code minHubKey}, a lower
@@ -61,8 +65,9 @@ public final class CellTracer {
    * those of the vertices to which they lead. One call thus covers a route through the local cells.
    *
    * @param prefetchArcCount the candidates of such further vertices after which no other is added
+   * @param maxArcCount a vertex whose candidates exceed it gets none, nor do the later ones
    */
-  public Trace traceVertices(CellVertices vertices, int prefetchArcCount) {
+  public Trace traceVertices(CellVertices vertices, int prefetchArcCount, int maxArcCount) {
     int[] localIndexes = vertices.localIndexes();
     long[] words = new long[localIndexes.length * arithmetic.getWordCount()];
     LongArrayList queue = new LongArrayList();
@@ -77,10 +82,10 @@ public final class CellTracer {
         queue.add(address);
       }
     }
-    return new Trace(words, traceQueue(queue, prefetchArcCount));
+    return new Trace(words, traceQueue(queue, prefetchArcCount, maxArcCount), Trace.END);
   }
 
-  private List<PathArc> traceQueue(LongArrayList queue, int prefetchArcCount) {
+  private List<PathArc> traceQueue(LongArrayList queue, int prefetchArcCount, int maxArcCount) {
     List<PathArc> arcs = new ArrayList<>();
     LongOpenHashSet queued = new LongOpenHashSet(queue);
     int requestedCount = queue.size();
@@ -89,7 +94,12 @@ public final class CellTracer {
       int cellIndex = VertexAddress.getCellIndex(queue.getLong(index));
       int head = VertexAddress.getLocalIndex(queue.getLong(index));
       long[] distance = distances.getDistance(cellIndex, head);
-      for (PathArc arc : listCandidates(cellIndex, head, distance, 0)) {
+      Trace candidates =
+          listCandidates(new PageStart(cellIndex, 0), head, distance, 0, maxArcCount - arcs.size());
+      if (!candidates.isComplete()) {
+        break;
+      }
+      for (PathArc arc : candidates.arcs()) {
         arcs.add(arc);
         // The caller divides a region of equal distance by cells.
         if (arc.tailDistance() != null
@@ -112,48 +122,81 @@ public final class CellTracer {
   }
 
   /**
-   * Returns a cell's candidates of each of {@code hubIndexes}, which are all at {@code distance}.
-   * The cell's arcs and distances are read only if {@link HubWeights} allows a tight arc.
+   * Returns the candidates of {@code hubIndexes}, which are all at {@code distance}, in the cells
+   * from {@code firstCell} to {@code endCell}. Above {@code maxArcCount}, the result is incomplete.
    *
    * @param minimumOfCell returns the smallest distance, rounded, without decoding the cell
    */
-  public List<PathArc> traceHubs(
-      int cellIndex, int[] hubIndexes, long[] distance, IntToLongFunction minimumOfCell) {
-    int[] enteredHubs =
-        Arrays.stream(hubIndexes)
-            .filter(hubIndex -> distances.mayEnterHub(cellIndex, hubIndex, distance))
-            .toArray();
-    if (enteredHubs.length == 0) {
-      return List.of();
-    }
-    HubWeights weights = HubWeights.load(cells, cellIndex, snapshot.directed());
-    List<PathArc> arcs = new ArrayList<>();
-    for (int hubIndex : enteredHubs) {
-      int position = weights.findPosition(hubIndex, hubIndex % snapshot.countCells() == cellIndex);
-      if (position < 0) {
-        continue;
-      }
-      long ownedTailWeight = weights.ownedTailWeights()[position];
-      long minKey =
-          canBeTight(0, ownedTailWeight, distance)
-              ? arithmetic.toMinKey(minimumOfCell.applyAsLong(cellIndex))
-              : WeightFormat.UNREACHABLE;
-      if (canBeTight(minKey, ownedTailWeight, distance)
-          || canBeTight(minHubKey, weights.mirrorTailWeights()[position], distance)) {
-        arcs.addAll(listCandidates(cellIndex, weights.firstHub() + position, distance, minKey));
+  public Trace traceHubs(
+      int firstCell,
+      int endCell,
+      int[] hubIndexes,
+      long[] distance,
+      IntToLongFunction minimumOfCell,
+      int maxArcCount) {
+    List<Trace> traces = new ArrayList<>();
+    int freeCount = maxArcCount;
+    for (int cell = firstCell; cell < endCell; cell++) {
+      for (int hubIndex : hubIndexes) {
+        traces.add(traceHub(new PageStart(cell, 0), hubIndex, distance, minimumOfCell, freeCount));
+        if (!traces.getLast().isComplete()) {
+          return Trace.joinTraces(traces);
+        }
+        freeCount -= traces.getLast().arcs().size();
       }
     }
-    return arcs;
+    return Trace.joinTraces(traces);
+  }
+
+  /** Returns at most {@code maxArcCount} of one cell's candidates of the vertex at {@code head}. */
+  public Trace tracePage(
+      PageStart start,
+      long head,
+      long[] distance,
+      IntToLongFunction minimumOfCell,
+      int maxArcCount) {
+    return isHub(head)
+        ? traceHub(start, snapshot.findHubIndex(head), distance, minimumOfCell, maxArcCount)
+        : listCandidates(start, VertexAddress.getLocalIndex(head), distance, 0, maxArcCount);
+  }
+
+  /** Reads the cell's arcs and distances only if {@link HubWeights} allows a tight arc. */
+  private Trace traceHub(
+      PageStart start,
+      int hubIndex,
+      long[] distance,
+      IntToLongFunction minimumOfCell,
+      int maxArcCount) {
+    int cellIndex = start.cellIndex();
+    if (!distances.mayEnterHub(cellIndex, hubIndex, distance)) {
+      return NO_ARCS;
+    }
+    HubWeights weights =
+        weightsOfCell.computeIfAbsent(
+            cellIndex, _ -> HubWeights.load(cells, cellIndex, snapshot.directed()));
+    int position = weights.findPosition(hubIndex, hubIndex % snapshot.countCells() == cellIndex);
+    if (position < 0) {
+      return NO_ARCS;
+    }
+    long ownedTailWeight = weights.ownedTailWeights()[position];
+    long minKey =
+        canBeTight(0, ownedTailWeight, distance)
+            ? arithmetic.toMinKey(minimumOfCell.applyAsLong(cellIndex))
+            : WeightFormat.UNREACHABLE;
+    return canBeTight(minKey, ownedTailWeight, distance)
+            || canBeTight(minHubKey, weights.mirrorTailWeights()[position], distance)
+        ? listCandidates(start, weights.firstHub() + position, distance, minKey, maxArcCount)
+        : NO_ARCS;
   }
 
   private boolean canBeTight(long minTailKey, long minWeight, long[] headDistance) {
-    return minTailKey <= headDistance[0]
-        && minWeight != WeightFormat.UNREACHABLE
-        && arithmetic.add(minTailKey, arithmetic.toKey(minWeight)) <= headDistance[0];
+    return ArcKind.canBeTight(arithmetic, minTailKey, minWeight, headDistance[0]);
   }
 
   /** {@code minKey} is a lower bound on the keys of the cell's owned tails of tight arcs. */
-  private List<PathArc> listCandidates(int cellIndex, int head, long[] headDistance, long minKey) {
+  private Trace listCandidates(
+      PageStart start, int head, long[] headDistance, long minKey, int maxArcCount) {
+    int cellIndex = start.cellIndex();
     IncomingEdges edges =
         edgesOfCell.computeIfAbsent(
             cellIndex, _ -> new IncomingEdges(cells, cellIndex, snapshot.directed()));
@@ -161,6 +204,9 @@ public final class CellTracer {
     CellLayout layout = topology.layout();
     List<PathArc> candidates = new ArrayList<>();
     for (int arc : edges.listArcs(head, weight -> canBeTight(0, weight, headDistance))) {
+      if (arc < start.firstArc()) {
+        continue;
+      }
       int tail = edges.getTail(arc);
       long weight = edges.getWeight(arc);
       long minTailKey =
@@ -176,6 +222,9 @@ public final class CellTracer {
       if (kind == ArcKind.SLACK) {
         continue;
       }
+      if (candidates.size() >= maxArcCount) {
+        return new Trace(new long[0], candidates, arc);
+      }
       PathArc candidate =
           new PathArc(
               getAddress(layout, tail),
@@ -183,6 +232,7 @@ public final class CellTracer {
               topology.edgeIds().getValue(arc / 2),
               weight,
               topology.vertexIds().getValue(tail),
+              VertexAddress.pack(cellIndex, arc / 2),
               tailDistance);
       if (kind == ArcKind.DESCENDING) {
         candidates.removeIf(earlier -> earlier.tailDistance() != null);
@@ -191,7 +241,7 @@ public final class CellTracer {
       }
       candidates.add(candidate);
     }
-    return candidates;
+    return new Trace(new long[0], candidates, Trace.END);
   }
 
   private long @Nullable [] findDistance(CellLayout layout, int localIndex) {

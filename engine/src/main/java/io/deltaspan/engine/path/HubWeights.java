@@ -17,7 +17,7 @@ import java.util.Arrays;
  * @param ownedTailWeights of the arcs from owned vertices, or {@code UNREACHABLE} without one
  * @param mirrorTailWeights of the arcs from other cells' hubs
  */
-record HubWeights(
+public record HubWeights(
     int firstHub,
     int ownedCount,
     int[] hubIndexes,
@@ -25,7 +25,7 @@ record HubWeights(
     long[] mirrorTailWeights) {
   private record CacheKey(boolean directed) implements PartSource.DerivedKey<HubWeights> {}
 
-  static HubWeights load(PartSource cells, int cellIndex, boolean directed) {
+  public static HubWeights load(PartSource cells, int cellIndex, boolean directed) {
     SnapshotReader snapshot = SnapshotReader.open(cells);
     return snapshot.loadView(
         cellIndex,
@@ -69,7 +69,7 @@ record HubWeights(
   }
 
   /** Returns the position of a hub in {@link #hubIndexes}, or a negative number. */
-  int findPosition(int hubIndex, boolean isOwned) {
+  public int findPosition(int hubIndex, boolean isOwned) {
     int ownedHubCount = ownedCount - firstHub;
     return isOwned
         ? Arrays.binarySearch(hubIndexes, 0, ownedHubCount, hubIndex)

@@ -13,16 +13,31 @@ import org.jspecify.annotations.Nullable;
  * An edge in the direction of travel. Vertices are {@link VertexAddress}es.
  *
  * @param tailId the tail's value in {@link CellArcs#vertexIds}
+ * @param row the cell that stores the edge, and its row there, packed like an address
  * @param tailDistance unrounded words, or null if the node that found the arc does not know them
  */
 public record PathArc(
-    long tail, long head, long edgeId, long weight, long tailId, long @Nullable [] tailDistance) {
+    long tail,
+    long head,
+    long edgeId,
+    long weight,
+    long tailId,
+    long row,
+    long @Nullable [] tailDistance) {
+  public int getRowCell() {
+    return VertexAddress.getCellIndex(row);
+  }
+
+  public int getRowIndex() {
+    return VertexAddress.getLocalIndex(row);
+  }
+
   PathArc withTailDistance(long[] distance) {
-    return new PathArc(tail, head, edgeId, weight, tailId, distance);
+    return new PathArc(tail, head, edgeId, weight, tailId, row, distance);
   }
 
   void write(ByteWriter output) {
-    output.putLong(tail).putLong(head).putLong(edgeId).putLong(weight).putLong(tailId);
+    output.putLong(tail).putLong(head).putLong(edgeId).putLong(weight).putLong(tailId).putLong(row);
     long[] words = tailDistance == null ? new long[0] : tailDistance;
     output.putByte(words.length);
     for (long word : words) {
@@ -35,6 +50,7 @@ public record PathArc(
     while (input.hasRemaining()) {
       arcs.add(
           new PathArc(
+              input.getLong(),
               input.getLong(),
               input.getLong(),
               input.getLong(),

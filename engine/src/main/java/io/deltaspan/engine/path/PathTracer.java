@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.path.PathCells.CellVertices;
+import io.deltaspan.engine.path.PathCells.PageStart;
 import io.deltaspan.engine.path.PathCells.Trace;
 import io.deltaspan.engine.route.ArcKind;
 import io.deltaspan.format.DistanceLayout;
@@ -14,18 +15,24 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +49,8 @@ import org.jspecify.annotations.Nullable;
  * the other candidates of a few hundred hubs are a large share of all edges. They are a cache,
  * which the routes of one tracer share and which is dropped when it is full. The queue of the
  * breadth-first search spills to disk, so a region of equal distance takes a bit of heap per
- * vertex.
+ * vertex. The responses of a round trip have a share of the arc limit, and a vertex with more
+ * candidates is read in pages, and sorted on disk.
  *
  * <p>There, zero weights also join thousands of hubs in one region of equal distance. A search that
  * fills a batch of hubs therefore reads the smallest distance of any hub once, by which the cells
@@ -75,6 +83,12 @@ public final class PathTracer {
   /** Per arc of the limit: the heap of a region's queue, and that of its visited vertices' bits. */
   private static final int REGION_BYTES_PER_ARC = 100;
 
+  /** The responses of one round trip have at most this part of the arc limit. */
+  private static final int ROUND_DIVISOR = 2;
+
+  /** A cell lists all arcs of a vertex for each page, so small pages are slow. */
+  private static final int PAGE_ARC_COUNT = 8192;
+
   private static final long NOT_READ = -1;
 
   private final SnapshotLayout layout;
@@ -82,6 +96,8 @@ public final class PathTracer {
   private final PathCells cells;
   private final long source;
   private final long maxArcCount;
+  private final int maxRoundArcCount;
+  private final long maxBatchVertexCount;
   private final SpillStore spillStore;
   private final long maxRegionBytes;
   private final Long2ObjectOpenHashMap<List<PathArc>> tightArcsOfHead =
@@ -90,7 +106,11 @@ public final class PathTracer {
   /** The candidates that came with the last request for distances. */
   private Candidates nextStretch = new Candidates(new Long2ObjectOpenHashMap<>(), List.of());
 
+  /** The tight arcs of the last vertex that had too many for the cache. */
+  private @Nullable LevelArcSorter spilledArcs;
+
   private long arcCount;
+  private long batchVertexLimit;
   private int batchHubLimit = MIN_BATCH_HUB_COUNT;
   private long minHubKey = NOT_READ;
 
@@ -109,26 +129,44 @@ public final class PathTracer {
     this.cells = cells;
     this.source = source;
     this.maxArcCount = maxArcCount;
+    maxRoundArcCount = Math.clamp(maxArcCount / ROUND_DIVISOR, 1, Integer.MAX_VALUE);
+    maxBatchVertexCount = Math.max(MIN_BATCH_HUB_COUNT, maxArcCount / ARCS_PER_BATCH_VERTEX);
+    batchVertexLimit = maxBatchVertexCount;
     this.spillStore = spillStore;
     maxRegionBytes = REGION_BYTES_PER_ARC * Math.min(maxArcCount, Integer.MAX_VALUE);
     spillStore.setHeapLimit(maxRegionBytes);
   }
 
   public Route traceRoute(long target) {
+    List<PathArc> reversed = new ArrayList<>();
+    long length =
+        walkRoute(
+            target,
+            arcs -> {
+              reversed.addAll(arcs);
+              checkRouteLength(reversed.size());
+            });
+    return new Route(length, reversed.reversed());
+  }
+
+  /**
+   * Passes the arcs of a route of any length to {@code consumer}, in parts and last first. Returns
+   * the route's rounded length.
+   */
+  public long walkRoute(long target, Consumer<List<PathArc>> consumer) {
     long maxKey =
         tightArcsOfHead.containsKey(target) ? PathCells.NOT_TRACED : WeightFormat.OVERFLOW;
     nextStretch = traceVertices(createRequest(LongStream.of(target), maxKey));
     long[] distance = nextStretch.distances.get(target);
     long length = arithmetic.roundDistance(distance, 0);
-    List<PathArc> reversed = new ArrayList<>();
     long vertex = target;
     while (length != WeightFormat.UNREACHABLE && vertex != source) {
-      reversed.addAll(findDescent(vertex, distance));
-      checkRouteLength(reversed.size());
-      vertex = reversed.getLast().tail();
-      distance = Objects.requireNonNull(reversed.getLast().tailDistance());
+      List<PathArc> descent = findDescent(vertex, distance);
+      consumer.accept(descent);
+      vertex = descent.getLast().tail();
+      distance = Objects.requireNonNull(descent.getLast().tailDistance());
     }
-    return new Route(length, reversed.reversed());
+    return length;
   }
 
   /** Returns the arcs, last first, from the source or from a smaller distance to {@code start}. */
@@ -147,8 +185,9 @@ public final class PathTracer {
     Map<Integer, BitSet> queuedOfCell = new HashMap<>();
     long bitCount = 0;
     for (long index = 0; index < queue.getSize(); index++) {
-      List<PathArc> tightArcs = getTightArcs(queue, index, distance);
-      PathArc descending = findDescendingArc(tightArcs, distance);
+      Iterable<PathArc> tightArcs = getTightArcs(queue, index, distance);
+      PathArc descending =
+          tightArcs instanceof List<PathArc> cached ? findDescendingArc(cached, distance) : null;
       if (descending != null) {
         return followHeads(descending, queue, heads, index, distance);
       }
@@ -204,7 +243,7 @@ public final class PathTracer {
       for (long step = 0; step < vertices.getSize(); step++) {
         long tail = arcs.getLast().head();
         arcs.add(
-            getTightArcs(vertices, step, distance).stream()
+            StreamSupport.stream(getTightArcs(vertices, step, distance).spliterator(), false)
                 .filter(arc -> arc.tail() == tail)
                 .findFirst()
                 .orElseThrow());
@@ -214,7 +253,7 @@ public final class PathTracer {
   }
 
   /** Returns the arcs of {@code vertices[index]} by edge id. A miss also fetches the next ones. */
-  private List<PathArc> getTightArcs(SpillingLongList vertices, long index, long[] distance) {
+  private Iterable<PathArc> getTightArcs(SpillingLongList vertices, long index, long[] distance) {
     long vertex = vertices.getValue(index);
     if (!tightArcsOfHead.containsKey(vertex)
         && nextStretch.arcs.stream().anyMatch(arc -> arc.head() == vertex)) {
@@ -222,6 +261,9 @@ public final class PathTracer {
       storeTightArcs(new long[] {vertex}, distance, nextStretch);
     }
     while (!tightArcsOfHead.containsKey(vertex)) {
+      if (spilledArcs != null && spilledArcs.head == vertex) {
+        return spilledArcs;
+      }
       fetchBatch(vertices, index, distance);
     }
     return tightArcsOfHead.get(vertex);
@@ -234,43 +276,137 @@ public final class PathTracer {
     }
   }
 
-  /** A grown batch of hubs that exceeds the arc limit is discarded, and the next one is smaller. */
+  /** A batch whose candidates exceed a round is answered in part, and the next one is smaller. */
   private void fetchBatch(SpillingLongList vertices, long start, long[] distance) {
     // The batch omits the cached vertices, so an eviction must precede its selection.
     evictArcsIfFull();
-    LongArrayList batch = new LongArrayList();
-    int hubCount = 0;
-    long maxSize = Math.max(MIN_BATCH_HUB_COUNT, maxArcCount / ARCS_PER_BATCH_VERTEX);
+    LongArrayList hubs = new LongArrayList();
+    LongArrayList others = new LongArrayList();
     for (long index = start;
-        index < vertices.getSize() && hubCount < batchHubLimit && batch.size() - hubCount < maxSize;
+        index < vertices.getSize()
+            && hubs.size() < batchHubLimit
+            && others.size() < batchVertexLimit;
         index++) {
       long vertex = vertices.getValue(index);
       if (!tightArcsOfHead.containsKey(vertex)) {
-        batch.add(vertex);
-        hubCount += layout.findHubIndex(vertex) < 0 ? 0 : 1;
+        (layout.findHubIndex(vertex) < 0 ? others : hubs).add(vertex);
       }
     }
-    if (hubCount == batchHubLimit && minHubKey == NOT_READ) {
+    if (hubs.size() == batchHubLimit && minHubKey == NOT_READ) {
       minHubKey = readMinHubKey();
     }
-    long[] heads = batch.toLongArray();
-    Candidates candidates = fetchCandidates(heads, distance);
-    if (candidates.arcs.size() <= maxArcCount || batchHubLimit == MIN_BATCH_HUB_COUNT) {
-      storeTightArcs(heads, distance, candidates);
+    Candidates candidates =
+        traceVertices(createRequest(others.longStream(), WeightFormat.OVERFLOW));
+    LongSet listedHeads = new LongOpenHashSet();
+    candidates.arcs.forEach(arc -> listedHeads.add(arc.head()));
+    LongArrayList heads = LongArrayList.toList(others.longStream().filter(listedHeads::contains));
+    if (heads.size() < others.size()) {
+      batchVertexLimit = Math.max(1, others.size() / 2);
+    } else if (others.size() == batchVertexLimit) {
+      batchVertexLimit = Math.min(maxBatchVertexCount, 2 * batchVertexLimit);
     }
-    if (candidates.arcs.size() > BATCH_ARC_SHARE * (double) maxArcCount) {
-      batchHubLimit = Math.max(MIN_BATCH_HUB_COUNT, batchHubLimit / 2);
-    } else if (hubCount == batchHubLimit) {
-      batchHubLimit *= 2;
+    if (!hubs.isEmpty() && fetchHubArcs(hubs, distance, candidates.arcs)) {
+      heads.addAll(hubs);
+    }
+    if (!heads.isEmpty()) {
+      storeTightArcs(heads.toLongArray(), distance, candidates);
+    }
+    long first = vertices.getValue(start);
+    if (!tightArcsOfHead.containsKey(first)
+        && (layout.findHubIndex(first) < 0 ? others : hubs).size() == 1) {
+      fetchPages(first, distance);
     }
   }
 
+  /**
+   * Adds the candidates of {@code hubs} to {@code output}, or returns false if they are too many.
+   */
+  private boolean fetchHubArcs(LongArrayList hubs, long[] distance, List<PathArc> output) {
+    int[] hubIndexes = hubs.longStream().mapToInt(layout::findHubIndex).toArray();
+    Trace trace = cells.traceHubs(hubIndexes, distance, getHubBound(), maxRoundArcCount);
+    output.addAll(trace.arcs());
+    if (!trace.isComplete()) {
+      batchHubLimit = Math.max(1, hubs.size() / 2);
+    } else if (trace.arcs().size() > BATCH_ARC_SHARE * (double) maxArcCount) {
+      batchHubLimit = Math.max(1, batchHubLimit / 2);
+    } else if (hubs.size() == batchHubLimit) {
+      batchHubLimit *= 2;
+    }
+    return trace.isComplete();
+  }
+
+  /** Keeps the descending arc of {@code head} in the cache, or else all of its level arcs. */
+  private void fetchPages(long head, long[] distance) {
+    Deque<PageStart> pending = new ArrayDeque<>();
+    (layout.findHubIndex(head) < 0
+            ? IntStream.of(VertexAddress.getCellIndex(head))
+            : IntStream.range(0, layout.countCells()))
+        .forEach(cell -> pending.add(new PageStart(cell, 0)));
+    LevelArcSorter levelArcs =
+        new LevelArcSorter(head, distance, spillStore, Math.max(PAGE_ARC_COUNT, maxArcCount));
+    PathArc descending = null;
+    // The first round trip finds the cells that have many candidates.
+    for (int pageCount = pending.size();
+        !pending.isEmpty();
+        pageCount = Math.max(1, maxRoundArcCount / PAGE_ARC_COUNT)) {
+      List<PathArc> tightArcs = fetchTightPages(pending, pageCount, head, distance);
+      if (descending != null) {
+        tightArcs.add(descending);
+      }
+      descending = findDescendingArc(tightArcs, distance);
+      if (descending == null) {
+        tightArcs.forEach(levelArcs::addArc);
+      }
+    }
+    if (descending == null && levelArcs.getArcCount() > maxRoundArcCount) {
+      if (spilledArcs != null) {
+        spilledArcs.close();
+      }
+      spilledArcs = levelArcs;
+      return;
+    }
+    try (levelArcs) {
+      List<PathArc> arcs = new ArrayList<>();
+      (descending == null ? levelArcs : List.of(descending)).forEach(arcs::add);
+      tightArcsOfHead.put(head, arcs);
+      arcCount += arcs.size();
+    }
+  }
+
+  /** Reads the first {@code pageCount} of {@code pending}, and appends their continuations. */
+  private List<PathArc> fetchTightPages(
+      Deque<PageStart> pending, int pageCount, long head, long[] distance) {
+    List<PageStart> starts = new ArrayList<>();
+    while (starts.size() < pageCount && !pending.isEmpty()) {
+      starts.add(pending.remove());
+    }
+    List<Trace> pages =
+        cells.tracePages(
+            starts, head, distance, getHubBound(), Math.max(1, maxRoundArcCount / starts.size()));
+    Long2ObjectOpenHashMap<long[]> distances = new Long2ObjectOpenHashMap<>();
+    distances.put(head, distance);
+    List<PathArc> candidates = new ArrayList<>();
+    for (int index = 0; index < starts.size(); index++) {
+      candidates.addAll(pages.get(index).arcs());
+      if (!pages.get(index).isComplete()) {
+        pending.add(new PageStart(starts.get(index).cellIndex(), pages.get(index).nextArc()));
+      }
+    }
+    return new ArrayList<>(selectTightArcs(candidates, distances, false));
+  }
+
   private long readMinHubKey() {
-    LongStream hubs = IntStream.range(0, layout.hubCount()).mapToLong(layout::getHubAddress);
-    return traceVertices(createRequest(hubs, PathCells.NOT_TRACED)).distances.values().stream()
-        .mapToLong(distance -> distance[0])
-        .min()
-        .orElseThrow();
+    long minKey = Long.MAX_VALUE;
+    for (long start = 0; start < layout.hubCount(); start += maxRoundArcCount) {
+      LongStream hubs =
+          IntStream.range((int) start, (int) Math.min(layout.hubCount(), start + maxRoundArcCount))
+              .mapToLong(layout::getHubAddress);
+      for (long[] distance :
+          traceVertices(createRequest(hubs, PathCells.NOT_TRACED)).distances.values()) {
+        minKey = Math.min(minKey, distance[0]);
+      }
+    }
+    return minKey;
   }
 
   /** Returns the descending one of lowest edge id among tight arcs. */
@@ -287,36 +423,39 @@ public final class PathTracer {
    * Stores the tight arcs of {@code heads}, all at {@code distance}, and of prefetched vertices.
    */
   private void storeTightArcs(long[] heads, long[] distance, Candidates fetched) {
-    List<PathArc> candidates = fetched.arcs;
-    Long2ObjectOpenHashMap<long[]> distances = fetched.distances;
-    Arrays.stream(heads).forEach(head -> distances.put(head, distance));
-    // Each prefetched head is the tail of an arc whose distance its cell knew.
-    candidates.stream()
-        .filter(arc -> arc.tailDistance() != null)
-        .forEach(arc -> distances.put(arc.tail(), arc.tailDistance()));
-    nextStretch = traceUnknownTails(candidates, distances, heads.length == 1);
-    distances.putAll(nextStretch.distances);
-    // A cell may repeat the candidates of vertices that it returned before.
-    List<PathArc> tightArcs =
-        candidates.stream()
-            .filter(arc -> !tightArcsOfHead.containsKey(arc.head()))
-            .filter(
-                arc ->
-                    ArcKind.classifyArc(
-                            arithmetic,
-                            distances.get(arc.tail()),
-                            0,
-                            arc.weight(),
-                            distances.get(arc.head()),
-                            0)
-                        != ArcKind.SLACK)
-            .map(arc -> arc.withTailDistance(distances.get(arc.tail())))
-            .sorted(BY_EDGE_ID)
-            .toList();
+    Arrays.stream(heads).forEach(head -> fetched.distances.put(head, distance));
+    List<PathArc> tightArcs = selectTightArcs(fetched.arcs, fetched.distances, heads.length == 1);
     arcCount += Math.max(tightArcs.size(), heads.length);
     Arrays.stream(heads).forEach(head -> tightArcsOfHead.put(head, new ArrayList<>(2)));
     tightArcs.forEach(
         arc -> tightArcsOfHead.computeIfAbsent(arc.head(), _ -> new ArrayList<>(2)).add(arc));
+  }
+
+  /** Returns the tight ones of {@code candidates} by edge id, and adds their tails' distances. */
+  private List<PathArc> selectTightArcs(
+      List<PathArc> candidates, Long2ObjectOpenHashMap<long[]> distances, boolean isTraced) {
+    // Each prefetched head is the tail of an arc whose distance its cell knew.
+    candidates.stream()
+        .filter(arc -> arc.tailDistance() != null)
+        .forEach(arc -> distances.put(arc.tail(), arc.tailDistance()));
+    nextStretch = traceUnknownTails(candidates, distances, isTraced);
+    distances.putAll(nextStretch.distances);
+    // A cell may repeat the candidates of vertices that it returned before.
+    return candidates.stream()
+        .filter(arc -> !tightArcsOfHead.containsKey(arc.head()))
+        .filter(
+            arc ->
+                ArcKind.classifyArc(
+                        arithmetic,
+                        distances.get(arc.tail()),
+                        0,
+                        arc.weight(),
+                        distances.get(arc.head()),
+                        0)
+                    != ArcKind.SLACK)
+        .map(arc -> arc.withTailDistance(distances.get(arc.tail())))
+        .sorted(BY_EDGE_ID)
+        .toList();
   }
 
   /** With {@code isTraced}, a tail is also traced if its arc proves to be descending. */
@@ -337,20 +476,6 @@ public final class PathTracer {
     return traceVertices(maxKeyOfTail);
   }
 
-  private Candidates fetchCandidates(long[] heads, long[] distance) {
-    LongStream vertices = Arrays.stream(heads).filter(head -> layout.findHubIndex(head) < 0);
-    int[] hubIndexes =
-        Arrays.stream(heads)
-            .mapToInt(layout::findHubIndex)
-            .filter(hubIndex -> hubIndex >= 0)
-            .toArray();
-    Candidates candidates = traceVertices(createRequest(vertices, WeightFormat.OVERFLOW));
-    if (hubIndexes.length > 0) {
-      candidates.arcs.addAll(cells.traceHubs(hubIndexes, distance, getHubBound()));
-    }
-    return candidates;
-  }
-
   private long getHubBound() {
     return minHubKey == NOT_READ ? 0 : minHubKey;
   }
@@ -366,9 +491,11 @@ public final class PathTracer {
     List<CellVertices> vertices = groupByCell(request);
     int prefetchArcCount =
         (int) Math.min(MAX_PREFETCH_ARC_COUNT, BATCH_ARC_SHARE / 2 * (double) maxArcCount);
+    int cellCount = Math.max(1, vertices.size());
     Iterator<Trace> traces =
         cells
-            .traceVertices(vertices, getHubBound(), prefetchArcCount / Math.max(1, vertices.size()))
+            .traceVertices(
+                vertices, getHubBound(), prefetchArcCount / cellCount, maxRoundArcCount / cellCount)
             .iterator();
     Candidates candidates = new Candidates(new Long2ObjectOpenHashMap<>(), new ArrayList<>());
     for (CellVertices cell : vertices) {

@@ -25,6 +25,17 @@ public enum ArcKind {
   /** The cell that stores the arc lacks the distance of its tail. */
   UNKNOWN;
 
+  /**
+   * Returns false if no arc of at least {@code minWeight}, which may be {@code UNREACHABLE}, is
+   * tight from a key of at least {@code minTailKey} to {@code headKey}.
+   */
+  public static boolean canBeTight(
+      DistanceLayout arithmetic, long minTailKey, long minWeight, long headKey) {
+    return minTailKey <= headKey
+        && minWeight != WeightFormat.UNREACHABLE
+        && arithmetic.add(minTailKey, arithmetic.toKey(minWeight)) <= headKey;
+  }
+
   /** Classifies the arc from the distance {@code tails[tailIndex]} to {@code heads[headIndex]}. */
   public static ArcKind classifyArc(
       DistanceLayout arithmetic,

@@ -1,21 +1,26 @@
 package io.deltaspan.engine.route;
 
+import io.deltaspan.engine.path.HubWeights;
+import io.deltaspan.engine.route.RouteCells.Cursor;
+import io.deltaspan.engine.route.RouteCells.Hubs;
 import io.deltaspan.engine.route.RouteCells.Query;
+import io.deltaspan.engine.route.RouteCells.Walk;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cell's share of a {@link RouteTracer}'s search. It returns the <em>candidates</em> of a
  * vertex: its descending arc of lowest edge id or else its level arcs, and the arcs from hubs and
- * ghosts that could precede those. An instance serves one query.
+ * ghosts that could precede those. An instance serves one walk.
  */
 public final class CellWalker {
   /** The stored distances of a job's sources in one cell. */
@@ -24,6 +29,9 @@ public final class CellWalker {
 
     /** Returns the smallest distance, rounded, without decoding the cell. */
     long getMinimum(int source);
+
+    /** Returns the most sources whose {@link TightArcs} a call may hold at once. */
+    int getBatchLimit();
 
     /** Returns the {@link TightArcs} of each of the ascending {@code sources}, by source. */
     Int2ObjectMap<TightArcs> loadTightArcs(int[] sources);
@@ -38,15 +46,13 @@ public final class CellWalker {
   private static final byte LISTED = 2;
   private static final byte REQUESTED = 3;
 
-  private final SnapshotLayout snapshot;
   private final DistanceLayout arithmetic;
   private final IncomingArcs arcs;
-  private final CellLayout layout;
+  private final int firstHub;
   private final Distances distances;
   private final RouteOptions.Detail detail;
-  private final DistanceLayout[] sumLayouts;
-  private final long[][] attributeColumns;
-  private final ArcList output;
+  private final Walk walk;
+  private final ArcWriter output;
   private final byte[] states;
   private final IntArrayList stack = new IntArrayList();
 
@@ -56,25 +62,23 @@ public final class CellWalker {
   /** That of each visited vertex. */
   private final IntArrayList descendingArcs = new IntArrayList();
 
+  /** The arcs of the output, and those that the visited vertices will add to it. */
+  private long plannedArcCount;
+
   private CellWalker(
       SnapshotLayout snapshot,
       PartSource cells,
       Distances distances,
-      int cellIndex,
+      Walk walk,
       RouteOptions options) {
-    this.snapshot = snapshot;
     this.distances = distances;
+    this.walk = walk;
     arithmetic = snapshot.weightFormat().toDistanceLayout();
-    arcs = IncomingArcs.load(snapshot, cells, cellIndex);
-    layout = arcs.layout();
+    arcs = IncomingArcs.load(snapshot, cells, walk.cellIndex());
+    firstHub = arcs.layout().firstHub();
     detail = options.detail();
-    sumLayouts = options.listSumLayouts().toArray(DistanceLayout[]::new);
-    attributeColumns =
-        options.attributes().stream()
-            .map(attribute -> arcs.loadAttribute(cells, attribute))
-            .toArray(long[][]::new);
-    output = new ArcList(sumLayouts.length);
-    states = new byte[layout.firstHub()];
+    output = new ArcWriter(snapshot, cells, arcs, options);
+    states = new byte[walk.vertices().length == 0 ? 0 : firstHub];
   }
 
   /**
@@ -93,154 +97,229 @@ public final class CellWalker {
                     arithmetic.toMinKey(distances.getMinimum(sources[index]))
                         <= query.values()[index])
             .toArray();
-    if (inRange.length > 0) {
+    BitSet remaining = new BitSet();
+    Arrays.stream(inRange).forEach(index -> remaining.set(sources[index]));
+    while (!remaining.isEmpty()) {
+      int[] batch = remaining.stream().limit(distances.getBatchLimit()).toArray();
       IncomingArcs arcs = IncomingArcs.load(snapshot, cells, query.cellIndex());
-      Int2ObjectMap<TightArcs> tightArcs =
-          distances.loadTightArcs(
-              listDistinct(Arrays.stream(inRange).map(index -> sources[index])));
+      Int2ObjectMap<TightArcs> tightArcs = distances.loadTightArcs(batch);
+      int lastSource = batch[batch.length - 1];
       for (int index : inRange) {
-        arithmetic.copyDistance(
-            tightArcs.get(sources[index]).exposedDistances(),
-            TightArcs.findDistanceIndex(arcs, query.vertices()[index]),
-            result,
-            index);
+        if (sources[index] >= batch[0] && sources[index] <= lastSource) {
+          arithmetic.copyDistance(
+              tightArcs.get(sources[index]).exposedDistances(),
+              TightArcs.findDistanceIndex(arcs, query.vertices()[index]),
+              result,
+              index);
+        }
       }
+      remaining.clear(0, lastSource + 1);
     }
     return result;
   }
 
-  private static int[] listDistinct(IntStream sources) {
-    BitSet distinct = new BitSet();
-    sources.forEach(distinct::set);
-    return distinct.stream().toArray();
-  }
-
   /**
-   * Returns the candidates of the query's distinct, reached vertices, and of the cell's vertices to
-   * which they lead. The query is ordered by source. It names a hub by the complement of its index,
-   * and has the distances of these hubs as values.
+   * Returns candidates, up to the walk's limit.
    *
-   * @param prefetchCount per source, the further vertices after which no other is listed
+   * <p>A walk of vertices returns those of the first vertex, then those of any of the others and of
+   * the cell's vertices to which they lead. A vertex has all of its candidates or none, except for
+   * the first: if it has too many, the response has a cursor, and no other vertex.
+   *
+   * <p>A walk of {@code hubs} returns those of each hub in turn, and a cursor if it ends early.
    */
   public static ArcList walkBack(
       SnapshotLayout snapshot,
       PartSource cells,
       Distances distances,
-      Query query,
-      RouteOptions options,
-      int prefetchCount) {
-    return new CellWalker(snapshot, cells, distances, query.cellIndex(), options)
-        .answerQuery(query, prefetchCount);
+      Walk walk,
+      Hubs hubs,
+      RouteOptions options) {
+    if (walk.vertices().length > 0) {
+      CellWalker walker = new CellWalker(snapshot, cells, distances, walk, options);
+      return walker.output.finishList(walker.walkVertices());
+    }
+    List<EnteredHub> entered = listEnteredHubs(snapshot, cells, distances, walk, hubs);
+    if (entered.isEmpty()) {
+      return new ArcList(options.listSumLayouts().size());
+    }
+    CellWalker walker = new CellWalker(snapshot, cells, distances, walk, options);
+    return walker.output.finishList(walker.walkHubs(hubs, entered));
   }
 
-  private ArcList answerQuery(Query query, int prefetchCount) {
-    int[] sources = query.sources();
-    int[] vertices = query.vertices();
-    IntStream.Builder neededSources = IntStream.builder();
-    for (int index = 0, hubRank = 0; index < sources.length; index++) {
-      if (vertices[index] >= 0
-          || needsDistances(
-              sources[index],
-              findHub(~vertices[index]),
-              query.values()[hubRank++ * arithmetic.getWordCount()])) {
-        neededSources.add(sources[index]);
+  /** A hub with possible candidates; {@code hasOwnedTails} if they need the cell's distances. */
+  private record EnteredHub(int rank, int localIndex, boolean hasOwnedTails) {}
+
+  /** Most cells are excluded here, without their arcs and distances. */
+  private static List<EnteredHub> listEnteredHubs(
+      SnapshotLayout snapshot, PartSource cells, Distances distances, Walk walk, Hubs hubs) {
+    DistanceLayout arithmetic = snapshot.weightFormat().toDistanceLayout();
+    HubWeights weights = HubWeights.load(cells, walk.cellIndex(), snapshot.directed());
+    return IntStream.range(walk.cursor().rank(), hubs.sources().length)
+        .boxed()
+        .<EnteredHub>mapMulti(
+            (rank, consumer) -> {
+              int hubIndex = hubs.hubIndexes()[rank];
+              int position =
+                  weights.findPosition(
+                      hubIndex, hubIndex % snapshot.countCells() == walk.cellIndex());
+              if (position < 0) {
+                return;
+              }
+              long hubKey = hubs.distances()[rank * arithmetic.getWordCount()];
+              long minKey = arithmetic.toMinKey(distances.getMinimum(hubs.sources()[rank]));
+              boolean hasOwnedTails =
+                  ArcKind.canBeTight(
+                      arithmetic, minKey, weights.ownedTailWeights()[position], hubKey);
+              if (hasOwnedTails
+                  || ArcKind.canBeTight(
+                      arithmetic, 0, weights.mirrorTailWeights()[position], hubKey)) {
+                consumer.accept(new EnteredHub(rank, weights.firstHub() + position, hasOwnedTails));
+              }
+            })
+        .toList();
+  }
+
+  private @Nullable Cursor walkHubs(Hubs hubs, List<EnteredHub> entered) {
+    for (int start = 0, end; start < entered.size(); start = end) {
+      end = Math.min(entered.size(), start + distances.getBatchLimit());
+      List<EnteredHub> batch = entered.subList(start, end);
+      Int2ObjectMap<TightArcs> tightArcs =
+          distances.loadTightArcs(
+              batch.stream()
+                  .filter(EnteredHub::hasOwnedTails)
+                  .mapToInt(hub -> hubs.sources()[hub.rank()])
+                  .distinct()
+                  .toArray());
+      for (EnteredHub hub : batch) {
+        int source = hubs.sources()[hub.rank()];
+        int nextArc =
+            addHubCandidates(
+                source,
+                hub.hasOwnedTails() ? tightArcs.get(source) : null,
+                hub,
+                arithmetic.getDistance(hubs.distances(), hub.rank()));
+        if (nextArc != NO_ARC) {
+          return new Cursor(hub.rank(), nextArc);
+        }
       }
     }
-    Int2ObjectMap<TightArcs> tightArcs =
-        distances.loadTightArcs(listDistinct(neededSources.build()));
-    for (int index = 0, hubRank = 0; index < sources.length; index++) {
-      int source = sources[index];
-      if (vertices[index] >= 0) {
-        visitVertex(vertices[index], REQUESTED);
-      } else {
-        long[] distance = arithmetic.getDistance(query.values(), hubRank++);
-        addHubCandidates(source, tightArcs, findHub(~vertices[index]), distance);
-      }
-      if (!stack.isEmpty() && (index + 1 == sources.length || sources[index + 1] != source)) {
-        walkSource(source, tightArcs.get(source), prefetchCount);
-      }
-    }
-    return output;
+    return null;
   }
 
-  private int findHub(int hubIndex) {
-    return arcs.findHub(hubIndex, hubIndex % snapshot.countCells() == layout.cellIndex());
-  }
-
-  private boolean needsDistances(int source, int hub, long hubKey) {
+  /** Returns the arc at which the output became full, or {@link #NO_ARC}. */
+  private int addHubCandidates(
+      int source, @Nullable TightArcs tight, EnteredHub hub, long[] distance) {
     long minKey = arithmetic.toMinKey(distances.getMinimum(source));
-    return hub >= 0
-        && IntStream.range(arcs.starts()[hub], arcs.starts()[hub + 1])
-            .anyMatch(
-                arc -> arcs.tails()[arc] < layout.firstHub() && canBeTight(minKey, arc, hubKey));
-  }
-
-  private boolean canBeTight(long minTailKey, int arc, long headKey) {
-    return minTailKey <= headKey && arithmetic.add(minTailKey, getWeightKey(arc)) <= headKey;
-  }
-
-  private long getWeightKey(int arc) {
-    return arcs.weightWords()[arc * arithmetic.getWordCount()];
-  }
-
-  private void addHubCandidates(
-      int source, Int2ObjectMap<TightArcs> tightArcs, int hub, long[] distance) {
-    if (hub < 0) {
-      return;
-    }
-    long minKey = arithmetic.toMinKey(distances.getMinimum(source));
-    ArcKind kind = ArcKind.SLACK;
-    int end = arcs.starts()[hub + 1];
-    for (int arc = arcs.starts()[hub]; arc < end && kind != ArcKind.DESCENDING; arc++) {
+    int firstArc = hub.rank() == walk.cursor().rank() ? walk.cursor().arc() : 0;
+    int end = arcs.starts()[hub.localIndex() + 1];
+    for (int arc = Math.max(firstArc, arcs.starts()[hub.localIndex()]); arc < end; arc++) {
       int tail = arcs.tails()[arc];
-      if (tail >= layout.firstHub()) {
-        addUnknownArc(source, arc, distance, 0);
-      } else if (canBeTight(minKey, arc, distance[0])) {
+      long weightKey = arcs.weightWords()[arc * arithmetic.getWordCount()];
+      ArcKind kind = ArcKind.SLACK;
+      if (tail >= firstHub) {
+        kind = weightKey <= distance[0] ? ArcKind.UNKNOWN : kind;
+      } else if (tight != null && arithmetic.add(minKey, weightKey) <= distance[0]) {
         kind =
             ArcKind.classifyArc(
                 arithmetic,
-                tightArcs.get(source).exposedDistances(),
+                tight.exposedDistances(),
                 TightArcs.findDistanceIndex(arcs, tail),
                 arcs.weights()[arc],
                 distance,
                 0);
-        if (kind != ArcKind.SLACK) {
-          addArc(source, kind, arc);
+      }
+      if (kind != ArcKind.SLACK) {
+        if (isFull()) {
+          return arc;
+        }
+        output.addArc(source, kind, arc);
+        if (kind == ArcKind.UNKNOWN) {
+          output.addHeadDistance(distance, 0);
+        } else if (kind == ArcKind.DESCENDING) {
+          break;
         }
       }
     }
+    return NO_ARC;
   }
 
-  private void visitVertex(int vertex, byte state) {
-    if (states[vertex] == UNVISITED) {
-      states[vertex] = state;
-      stack.push(vertex);
-    } else if (states[vertex] == PASSED) {
-      states[vertex] = LISTED;
+  private boolean isFull() {
+    return output.getArcCount() >= walk.maxArcCount();
+  }
+
+  private @Nullable Cursor walkVertices() {
+    int[] sources = walk.sources();
+    int[] starts =
+        IntStream.rangeClosed(0, sources.length)
+            .filter(index -> index % sources.length == 0 || sources[index] != sources[index - 1])
+            .toArray();
+    int runCount = starts.length - 1;
+    for (int first = 0, end; first < runCount && !isFull(); first = end) {
+      end = Math.min(runCount, first + distances.getBatchLimit());
+      Int2ObjectMap<TightArcs> tightArcs =
+          distances.loadTightArcs(
+              IntStream.range(first, end).map(run -> sources[starts[run]]).toArray());
+      for (int run = first; run < end; run++) {
+        int source = sources[starts[run]];
+        TightArcs tight = tightArcs.get(source);
+        if (run == 0) {
+          int vertex = walk.vertices()[0];
+          int descendingArc = findDescendingArc(vertex, tight);
+          if (walk.cursor().arc() > 0
+              || !hasRoom(countCandidates(vertex, descendingArc, tight), walk.maxArcCount())) {
+            int nextArc = addCandidates(source, vertex, descendingArc, walk.cursor().arc(), tight);
+            return nextArc == NO_ARC ? null : new Cursor(0, nextArc);
+          }
+        }
+        walkSource(source, starts[run], starts[run + 1], tight);
+      }
+      output.computeSums();
     }
+    return null;
   }
 
-  private void walkSource(int source, TightArcs tight, int prefetchCount) {
+  /** Each candidate may also turn its passed tail into a listed one, which adds an arc. */
+  private boolean hasRoom(int candidateCount, long maxArcCount) {
+    return plannedArcCount + 2L * candidateCount <= maxArcCount;
+  }
+
+  /** Walks from the vertices from {@code start} to {@code end}, which have one source. */
+  private void walkSource(int source, int start, int end, TightArcs tight) {
     long sourceAddress = distances.getSourceAddress(source);
-    int listedCount = 0;
+    for (int index = end - 1; index >= start; index--) {
+      visitVertex(walk.vertices()[index], REQUESTED);
+    }
+    // Vertices that were not requested leave the share of the later sources, and an arc for each
+    // requested one.
+    int requestedCount = end - start;
+    long shareEnd =
+        plannedArcCount
+            + (walk.maxArcCount() - plannedArcCount)
+                * requestedCount
+                / (walk.vertices().length - start);
     while (!stack.isEmpty()) {
       int vertex = stack.popInt();
-      visitedVertices.add(vertex);
       boolean isRequested = states[vertex] == REQUESTED;
-      if (getAddress(vertex) == sourceAddress || (listedCount >= prefetchCount && !isRequested)) {
-        descendingArcs.add(NOT_EXPANDED);
+      requestedCount -= isRequested ? 1 : 0;
+      int descendingArc =
+          VertexAddress.pack(walk.cellIndex(), vertex) == sourceAddress
+              ? NOT_EXPANDED
+              : expandVertex(
+                  vertex, isRequested ? walk.maxArcCount() : shareEnd - requestedCount, tight);
+      visitedVertices.add(vertex);
+      descendingArcs.add(descendingArc);
+      if (descendingArc == NOT_EXPANDED) {
         states[vertex] = LISTED;
-      } else {
-        descendingArcs.add(expandVertex(vertex, tight));
-        boolean isListed = detail != RouteOptions.Detail.SUMS || states[vertex] == LISTED;
-        listedCount += isListed && !isRequested ? 1 : 0;
       }
     }
     for (int index = 0; index < visitedVertices.size(); index++) {
       int vertex = visitedVertices.getInt(index);
-      if (descendingArcs.getInt(index) != NOT_EXPANDED
-          && (detail != RouteOptions.Detail.SUMS || states[vertex] != PASSED)) {
-        addCandidates(source, index, tight);
+      int descendingArc = descendingArcs.getInt(index);
+      if (descendingArc != NOT_EXPANDED && !isMerged(vertex)) {
+        var _ = addCandidates(source, vertex, descendingArc, 0, tight);
+        while (index + 1 < visitedVertices.size() && isMerged(visitedVertices.getInt(index + 1))) {
+          output.extendLastArc(descendingArcs.getInt(++index));
+        }
       }
     }
     visitedVertices.forEach(vertex -> states[vertex] = UNVISITED);
@@ -248,102 +327,89 @@ public final class CellWalker {
     descendingArcs.clear();
   }
 
-  /** Returns the descending arc of {@code vertex}, and visits the tails of its candidates. */
-  private int expandVertex(int vertex, TightArcs tight) {
-    int start = arcs.starts()[vertex];
-    int end = arcs.starts()[vertex + 1];
-    for (int arc = start; arc < end; arc++) {
-      if (arcs.tails()[arc] >= layout.firstHub()) {
-        visitVertex(vertex, LISTED);
-      } else if (tight.getKind(arcs, arc) == ArcKind.DESCENDING) {
-        if (detail != RouteOptions.Detail.LAST_ARC) {
-          visitVertex(arcs.tails()[arc], PASSED);
-        }
-        return arc;
-      }
+  private boolean isMerged(int vertex) {
+    return detail == RouteOptions.Detail.SUMS && states[vertex] == PASSED;
+  }
+
+  private void visitVertex(int vertex, byte state) {
+    if (states[vertex] == UNVISITED) {
+      states[vertex] = state;
+      stack.push(vertex);
+    } else if (states[vertex] == PASSED) {
+      plannedArcCount += isMerged(vertex) ? 1 : 0;
+      states[vertex] = LISTED;
     }
-    visitVertex(vertex, LISTED);
-    for (int arc = start; arc < end; arc++) {
-      if (arcs.tails()[arc] < layout.firstHub() && tight.getKind(arcs, arc) == ArcKind.LEVEL) {
-        visitVertex(arcs.tails()[arc], LISTED);
+  }
+
+  /**
+   * Returns the descending arc of {@code vertex}, and visits the tails of its candidates. Returns
+   * {@link #NOT_EXPANDED} instead if they would take the output beyond {@code maxArcCount}.
+   */
+  private int expandVertex(int vertex, long maxArcCount, TightArcs tight) {
+    int descendingArc = findDescendingArc(vertex, tight);
+    int candidateCount = countCandidates(vertex, descendingArc, tight);
+    if (!hasRoom(candidateCount, maxArcCount)) {
+      return NOT_EXPANDED;
+    }
+    if (descendingArc == NO_ARC || candidateCount > 1) {
+      states[vertex] = LISTED;
+    }
+    plannedArcCount += isMerged(vertex) ? 0 : candidateCount;
+    if (descendingArc == NO_ARC) {
+      for (int arc = arcs.starts()[vertex]; arc < arcs.starts()[vertex + 1]; arc++) {
+        if (tight.isTight(arc) && arcs.tails()[arc] < firstHub) {
+          visitVertex(arcs.tails()[arc], LISTED);
+        }
+      }
+    } else if (detail != RouteOptions.Detail.LAST_ARC) {
+      visitVertex(arcs.tails()[descendingArc], PASSED);
+    }
+    return descendingArc;
+  }
+
+  private int findDescendingArc(int vertex, TightArcs tight) {
+    for (int arc = arcs.starts()[vertex]; arc < arcs.starts()[vertex + 1]; arc++) {
+      if (tight.isTight(arc) && tight.getKind(arcs, arc) == ArcKind.DESCENDING) {
+        return arc;
       }
     }
     return NO_ARC;
   }
 
-  private void addCandidates(int source, int visitIndex, TightArcs tight) {
-    int vertex = visitedVertices.getInt(visitIndex);
-    int descendingArc = descendingArcs.getInt(visitIndex);
-    int end = descendingArc == NO_ARC ? arcs.starts()[vertex + 1] : descendingArc;
-    for (int arc = arcs.starts()[vertex]; arc < end && states[vertex] != PASSED; arc++) {
-      if (arcs.tails()[arc] >= layout.firstHub()) {
-        addUnknownArc(
-            source, arc, tight.exposedDistances(), TightArcs.findDistanceIndex(arcs, vertex));
-      } else if (descendingArc == NO_ARC && tight.getKind(arcs, arc) == ArcKind.LEVEL) {
-        addArc(source, ArcKind.LEVEL, arc);
+  private int getCandidateEnd(int vertex, int descendingArc) {
+    return descendingArc == NO_ARC ? arcs.starts()[vertex + 1] : descendingArc + 1;
+  }
+
+  private boolean isCandidate(int arc, int descendingArc, TightArcs tight) {
+    return tight.isTight(arc)
+        && (arc == descendingArc || descendingArc == NO_ARC || arcs.tails()[arc] >= firstHub);
+  }
+
+  private int countCandidates(int vertex, int descendingArc, TightArcs tight) {
+    int count = 0;
+    for (int arc = arcs.starts()[vertex]; arc < getCandidateEnd(vertex, descendingArc); arc++) {
+      count += isCandidate(arc, descendingArc, tight) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the arc at which the output became full, or {@link #NO_ARC}. */
+  private int addCandidates(
+      int source, int vertex, int descendingArc, int firstArc, TightArcs tight) {
+    int end = getCandidateEnd(vertex, descendingArc);
+    for (int arc = Math.max(firstArc, arcs.starts()[vertex]); arc < end; arc++) {
+      if (isCandidate(arc, descendingArc, tight)) {
+        if (isFull()) {
+          return arc;
+        }
+        ArcKind kind = tight.getKind(arcs, arc);
+        output.addArc(source, kind, arc);
+        if (kind == ArcKind.UNKNOWN) {
+          output.addHeadDistance(
+              tight.exposedDistances(), TightArcs.findDistanceIndex(arcs, vertex));
+        }
       }
     }
-    if (descendingArc != NO_ARC) {
-      addArc(source, ArcKind.DESCENDING, descendingArc);
-      if (detail == RouteOptions.Detail.SUMS) {
-        extendLastArc(visitIndex + 1);
-      }
-    }
-  }
-
-  /** Extends the output's last arc back over the passed vertices from {@code visitIndex} on. */
-  private void extendLastArc(int visitIndex) {
-    int outputIndex = output.getArcCount() - 1;
-    int end = visitIndex;
-    for (; end < visitedVertices.size() && states[visitedVertices.getInt(end)] == PASSED; end++) {
-      addSummands(descendingArcs.getInt(end), outputIndex);
-    }
-    output.tails.set(outputIndex, getAddress(arcs.tails()[descendingArcs.getInt(end - 1)]));
-  }
-
-  private void addUnknownArc(int source, int arc, long[] headDistances, int headIndex) {
-    int wordCount = arithmetic.getWordCount();
-    if (getWeightKey(arc) <= headDistances[headIndex * wordCount]) {
-      addArc(source, ArcKind.UNKNOWN, arc);
-      output.headDistances.addElements(
-          output.headDistances.size(), headDistances, headIndex * wordCount, wordCount);
-    }
-  }
-
-  private void addArc(int source, ArcKind kind, int arc) {
-    int outputIndex = output.getArcCount();
-    output.sources.add(source);
-    output.addKind(kind);
-    output.heads.add(getAddress(arcs.heads()[arc]));
-    output.edgeIds.add(arcs.edgeIds()[arc]);
-    output.weights.add(arcs.weights()[arc]);
-    for (int sum = 0; sum < sumLayouts.length; sum++) {
-      for (int word = 0; word < sumLayouts[sum].getWordCount(); word++) {
-        output.sums[sum].add(0);
-      }
-    }
-    addSummands(arc, outputIndex);
-    output.tails.add(getAddress(arcs.tails()[arc]));
-  }
-
-  private void addSummands(int arc, int outputIndex) {
-    for (int sum = 0; sum < sumLayouts.length; sum++) {
-      long[] totals = output.sums[sum].elements();
-      if (sum < attributeColumns.length) {
-        sumLayouts[sum].addDistances(
-            totals, outputIndex, attributeColumns[sum], arc, totals, outputIndex);
-      } else {
-        totals[outputIndex]++;
-      }
-    }
-  }
-
-  private long getAddress(int localIndex) {
-    if (localIndex < layout.ownedCount()) {
-      return VertexAddress.pack(layout.cellIndex(), localIndex);
-    }
-    return localIndex < layout.getFirstGhost()
-        ? snapshot.getHubAddress(layout.hubIndexes()[localIndex - layout.firstHub()])
-        : layout.ghostAddresses()[localIndex - layout.getFirstGhost()];
+    return NO_ARC;
   }
 }

@@ -23,6 +23,10 @@ public record RouteOptions(Detail detail, List<EdgeAttribute> attributes, boolea
     ALL_ARCS
   }
 
+  int countSumWords() {
+    return listSumLayouts().stream().mapToInt(DistanceLayout::getWordCount).sum();
+  }
+
   /** Returns the arithmetic of each sum. */
   public List<DistanceLayout> listSumLayouts() {
     return Stream.concat(

@@ -5,6 +5,8 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.DistanceLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,8 +21,14 @@ public final class RouteTree {
   /** The node of the source. */
   public static final int ROOT = 0;
 
+  /** An empty tree takes the memory of this many arcs. */
+  static final int OVERHEAD_ARC_COUNT = 12;
+
   private static final int NONE = -1;
   private static final int NOT_EXPANDED = Integer.MAX_VALUE;
+
+  /** The words of the distance of each hub in the tree, by address. */
+  final Long2ObjectMap<long[]> hubDistances = new Long2ObjectOpenHashMap<>(1);
 
   private final int sourceIndex;
   private final boolean followsRoutes;
@@ -47,6 +55,7 @@ public final class RouteTree {
   private final int[] targetNodes;
   private int[] order = new int[0];
   private int lastNode;
+  private int levelArcCount;
 
   RouteTree(int sourceIndex, long sourceAddress, long[] targets, RouteOptions options) {
     this.sourceIndex = sourceIndex;
@@ -54,7 +63,7 @@ public final class RouteTree {
     sumLayouts = options.listSumLayouts();
     sums =
         Stream.generate(LongArrayList::new).limit(sumLayouts.size()).toArray(LongArrayList[]::new);
-    nodeOfAddress = new Long2IntOpenHashMap(4 * targets.length);
+    nodeOfAddress = new Long2IntOpenHashMap(2 * targets.length);
     nodeOfAddress.defaultReturnValue(NONE);
     neededNodes.set(addNode(sourceAddress));
     expansionRounds.set(ROOT, NONE);
@@ -113,15 +122,16 @@ public final class RouteTree {
     expansionRounds.set(node, round);
   }
 
-  /** Adds a tight arc, unless an earlier round has brought the candidates of its head. */
-  void addArc(ArcList arcs, int index, ArcKind kind, int round) {
+  /** Adds a tight arc, or returns false if its head has a better one or an earlier round's. */
+  boolean addArc(ArcList arcs, int index, ArcKind kind, int round) {
     int head = addNode(arcs.heads.getLong(index));
     int parentArc = parentArcs.getInt(head);
     long edgeId = arcs.edgeIds.getLong(index);
     if (expansionRounds.getInt(head) < round
         || (parentArc != NONE && (kind == ArcKind.LEVEL || edgeIds.getLong(parentArc) < edgeId))) {
-      return;
+      return false;
     }
+    levelArcCount += kind == ArcKind.LEVEL ? 1 : 0;
     markExpanded(head, round);
     previousLevelArcs.add(lastLevelArcs.getInt(head));
     (kind == ArcKind.LEVEL ? lastLevelArcs : parentArcs).set(head, tails.size());
@@ -133,6 +143,7 @@ public final class RouteTree {
       sums[sum].addElements(
           sums[sum].size(), arcs.sums[sum].elements(), index * wordCount, wordCount);
     }
+    return true;
   }
 
   /** Completes the tree once {@link #advanceFrontier} returns no node. */
@@ -224,8 +235,13 @@ public final class RouteTree {
     return addresses.size();
   }
 
-  int getArcCount() {
-    return tails.size();
+  /** Returns the tree's memory in the unit of an arc with its head. */
+  long countChargedArcs() {
+    return OVERHEAD_ARC_COUNT + Math.max(tails.size(), addresses.size()) + hubDistances.size() / 2;
+  }
+
+  boolean hasMostlyLevelArcs() {
+    return levelArcCount > tails.size() / 2;
   }
 
   /** Returns the node of the target with {@code index}. */

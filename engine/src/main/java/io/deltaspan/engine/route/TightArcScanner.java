@@ -102,7 +102,7 @@ final class TightArcScanner {
     }
   }
 
-  /** The bit of an arc from a hub or a ghost is never read, so any row serves. */
+  /** The bit of an arc from a hub or a ghost is replaced later, so any row serves. */
   private int findTail(int arc) {
     return Math.min(arcs.tails()[arc], maxTail) * rowLength;
   }

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Serves a path search in one process, and records what it asks for. */
 public final class LocalCells implements PathCells {
@@ -19,6 +20,10 @@ public final class LocalCells implements PathCells {
   int cellsPerNode = 1;
   int callCount;
   int arcCount;
+
+  /** The arcs of the largest round trip. */
+  int maxRoundArcCount;
+
   long spilledBytes;
 
   private final long sourceId;
@@ -48,27 +53,50 @@ public final class LocalCells implements PathCells {
 
   @Override
   public List<Trace> traceVertices(
-      List<CellVertices> vertices, long minHubKey, int prefetchArcCount) {
-    return vertices.stream()
-        .map(
-            cell -> createTracer(cell.cellIndex(), minHubKey).traceVertices(cell, prefetchArcCount))
-        .map(this::transferTrace)
-        .toList();
+      List<CellVertices> vertices, long minHubKey, int prefetchArcCount, int maxArcCount) {
+    return transferTraces(
+        vertices.stream()
+            .map(
+                cell ->
+                    createTracer(cell.cellIndex(), minHubKey)
+                        .traceVertices(cell, prefetchArcCount, maxArcCount)));
   }
 
   @Override
-  public List<PathArc> traceHubs(int[] hubIndexes, long[] distance, long minHubKey) {
-    return IntStream.range(0, snapshot.layout().countCells())
-        .mapToObj(
-            cell ->
-                createTracer(cell, minHubKey).traceHubs(cell, hubIndexes, distance, minimumOfCell))
-        .flatMap(arcs -> transferTrace(new Trace(new long[0], arcs)).arcs().stream())
-        .toList();
+  public Trace traceHubs(int[] hubIndexes, long[] distance, long minHubKey, int maxArcCount) {
+    int cellCount = snapshot.layout().countCells();
+    return Trace.joinTraces(
+        transferTraces(
+            IntStream.range(0, cellCount)
+                .mapToObj(
+                    cell ->
+                        createTracer(cell, minHubKey)
+                            .traceHubs(
+                                cell,
+                                cell + 1,
+                                hubIndexes,
+                                distance,
+                                minimumOfCell,
+                                maxArcCount / cellCount))));
   }
 
-  private Trace transferTrace(Trace trace) {
-    arcCount += trace.arcs().size();
-    return Trace.decode(trace.encode());
+  @Override
+  public List<Trace> tracePages(
+      List<PageStart> starts, long head, long[] distance, long minHubKey, int maxArcCount) {
+    return transferTraces(
+        starts.stream()
+            .map(
+                start ->
+                    createTracer(start.cellIndex(), minHubKey)
+                        .tracePage(start, head, distance, minimumOfCell, maxArcCount)));
+  }
+
+  private List<Trace> transferTraces(Stream<Trace> responses) {
+    List<Trace> traces = responses.map(trace -> Trace.decode(trace.encode())).toList();
+    int roundArcCount = traces.stream().mapToInt(trace -> trace.arcs().size()).sum();
+    arcCount += roundArcCount;
+    maxRoundArcCount = Math.max(maxRoundArcCount, roundArcCount);
+    return traces;
   }
 
   public List<Step> traceSteps(long targetId, long maxArcCount) {

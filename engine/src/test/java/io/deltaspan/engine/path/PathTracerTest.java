@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PathTracerTest {
@@ -98,7 +99,10 @@ class PathTracerTest {
       LocalCells cells = createCells(graph, 1 + random.nextInt(12), hubDegree, seed, sourceId);
       cells.cellsPerNode = 1 + seed % 3;
       for (int index : random.ints(12, 0, vertexIds.length).toArray()) {
-        assertThat(cells.traceSteps(vertexIds[index], Long.MAX_VALUE))
+        // The smaller limit holds any route, but few candidates of a hub in each cell.
+        long maxArcCount =
+            index % 2 == 0 ? Long.MAX_VALUE : oracle.listSteps(vertexIds[index]).size() + 2;
+        assertThat(cells.traceSteps(vertexIds[index], maxArcCount))
             .as("seed %d, vertex %d", seed, vertexIds[index])
             .isEqualTo(oracle.listSteps(vertexIds[index]));
       }
@@ -317,6 +321,21 @@ class PathTracerTest {
         TestGraph.fromTriples(true, triples.add(5000).add(500).add(9).build().toArray());
     assertThat(createCells(graph, 40, 1, 0, 5000).traceSteps(0, 2000))
         .isEqualTo(new SequentialPaths(graph, 5000).listSteps(0));
+  }
+
+  /** The source is a leaf of the star, or is joined to one by a positive weight. */
+  @ParameterizedTest
+  @CsvSource({"50, 20000", "50, 30000", "2147483647, 20000", "2147483647, 30000"})
+  void readsZeroWeightStarInBoundedPages(int hubDegree, long source) {
+    LongStream spokes =
+        LongStream.rangeClosed(1, 20_000)
+            .flatMap(leaf -> LongStream.of(0, leaf * 7919 % 20_000 + 1, 0));
+    LongStream entries = LongStream.of(30_000, 17, 5, 30_000, 9000, 5, 30_000, 15_000, 5);
+    TestGraph graph = TestGraph.fromTriples(false, LongStream.concat(spokes, entries).toArray());
+    LocalCells cells = createCells(graph, 5, hubDegree, 0, source);
+    assertThat(cells.traceSteps(77, 2000))
+        .isEqualTo(new SequentialPaths(graph, source).listSteps(77));
+    assertThat(cells.maxRoundArcCount).isLessThanOrEqualTo(1000);
   }
 
   private static TestGraph createChain(int vertexCount, long weight) {

@@ -36,12 +36,40 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RouteTracerTest {
+  private static final int BATCH_LIMIT = 2;
+
+  /** The memory in which the trees have room for one arc with two sums, of up to three words. */
+  private static final int BYTES_PER_ARC = 192;
+
+  private static final class TestMemory implements RouteTracer.Memory {
+    private long sizeBytes;
+    private final long maxBytes;
+
+    TestMemory(long sizeBytes, long maxBytes) {
+      this.sizeBytes = sizeBytes;
+      this.maxBytes = maxBytes;
+    }
+
+    @Override
+    public long getSizeBytes() {
+      return sizeBytes;
+    }
+
+    @Override
+    public boolean expandReservation() {
+      boolean grows = sizeBytes < maxBytes;
+      sizeBytes = maxBytes;
+      return grows;
+    }
+  }
+
   /** Serves the oracle's distances, and counts what the tracer asks for. */
   private static final class OracleCells implements RouteCells {
     final TestGraph graph;
@@ -57,6 +85,13 @@ class RouteTracerTest {
     final Set<Integer> decodedCells = new TreeSet<>();
     int roundCount;
     int arcCount;
+    int maxRoundArcCount;
+
+    long maxSweepCount = Long.MAX_VALUE;
+    long maxResponseArcCount = Long.MAX_VALUE;
+
+    /** The factor by which a tracer's memory can grow once. */
+    int expansionFactor = 1;
 
     OracleCells(TestGraph graph, int cellCount, int hubDegree, long seed, long... sourceIds) {
       this.graph = graph;
@@ -111,7 +146,13 @@ class RouteTracerTest {
         }
 
         @Override
+        public int getBatchLimit() {
+          return BATCH_LIMIT;
+        }
+
+        @Override
         public Int2ObjectMap<TightArcs> loadTightArcs(int[] sources) {
+          assertThat(sources).isSorted().hasSizeLessThanOrEqualTo(BATCH_LIMIT);
           Int2ObjectMap<TightArcs> tightArcs = new Int2ObjectOpenHashMap<>();
           IncomingArcs arcs = IncomingArcs.load(snapshot.layout(), snapshot.parts(), cell);
           for (int source : sources) {
@@ -139,17 +180,20 @@ class RouteTracerTest {
     }
 
     @Override
-    public List<ArcList> walkBack(List<Query> queries, RouteOptions options, int prefetchCount) {
+    public List<ArcList> walkBack(List<Walk> walks, Hubs hubs, RouteOptions options) {
       roundCount++;
       List<ArcList> responses = new ArrayList<>();
-      for (Query query : queries) {
-        CellWalker.Distances cell = openCell(query.cellIndex());
+      for (Walk walk : walks) {
+        Walk received = Walk.fromQuery(walk.toQuery(), maxResponseArcCount);
+        CellWalker.Distances cell = openCell(walk.cellIndex());
         ArcList arcs =
-            CellWalker.walkBack(
-                snapshot.layout(), snapshot.parts(), cell, query, options, prefetchCount);
-        arcCount += arcs.getArcCount();
+            CellWalker.walkBack(snapshot.layout(), snapshot.parts(), cell, received, hubs, options);
+        assertThat(arcs.getArcCount()).isLessThanOrEqualTo(received.maxArcCount());
         responses.add(ArcList.fromColumns(arcs.toColumns()));
       }
+      int roundArcCount = responses.stream().mapToInt(ArcList::getArcCount).sum();
+      arcCount += roundArcCount;
+      maxRoundArcCount = Math.max(maxRoundArcCount, roundArcCount);
       return responses;
     }
 
@@ -173,18 +217,24 @@ class RouteTracerTest {
       RouteOptions options = new RouteOptions(detail, hasSums ? List.of(toll) : List.of(), hasSums);
       long[] sourceAddresses = Arrays.stream(sourceIds).map(snapshot.addresses()::get).toArray();
       int[] nextPair = {0};
-      new RouteTracer(snapshot.layout(), this, options, sourceAddresses, 2, maxArcCount)
-          .traceRoutes(
-              sources.toIntArray(),
-              targets.toLongArray(),
-              (tree, start, end) -> {
-                assertThat(start).isEqualTo(nextPair[0]);
-                nextPair[0] = end;
-                for (int pair = start; pair < end; pair++) {
-                  assertRoute(detail, tree, tree.getTargetNode(pair - start), expected.get(pair));
-                }
-              });
-      assertThat(nextPair[0]).isEqualTo(sources.size());
+      TestMemory memory =
+          new TestMemory(
+              BYTES_PER_ARC * maxArcCount, BYTES_PER_ARC * maxArcCount * expansionFactor);
+      int pairCount =
+          new RouteTracer(snapshot.layout(), this, options, sourceAddresses, maxSweepCount, memory)
+              .traceRoutes(
+                  sources.toIntArray(),
+                  targets.toLongArray(),
+                  (tree, start, end) -> {
+                    assertThat(start).isEqualTo(nextPair[0]);
+                    nextPair[0] = end;
+                    for (int pair = start; pair < end; pair++) {
+                      assertRoute(
+                          detail, tree, tree.getTargetNode(pair - start), expected.get(pair));
+                    }
+                    return true;
+                  });
+      assertThat(nextPair[0]).isEqualTo(pairCount).isEqualTo(sources.size());
     }
 
     private void assertRoute(Detail detail, RouteTree tree, int target, List<Step> expected) {
@@ -244,8 +294,10 @@ class RouteTracerTest {
       int hubDegree = new int[] {2, 6, 12, NO_HUBS}[random.nextInt(4)];
       OracleCells cells =
           new OracleCells(graph, 1 + random.nextInt(12), hubDegree, seed, sourceIds);
-      // Any single route fits twice the number of edges.
-      long maxArcCount = random.nextBoolean() ? 2L * weights.length : Integer.MAX_VALUE;
+      // Any single route fits twice the number of edges, and its tree's overhead.
+      long maxArcCount = random.nextBoolean() ? 3L * weights.length + 20 : Integer.MAX_VALUE;
+      cells.maxSweepCount = seed % 5 == 0 ? 1 : Long.MAX_VALUE;
+      cells.maxResponseArcCount = new long[] {1, 3, 20, Long.MAX_VALUE}[seed / 4 % 4];
       int targetStride = new int[] {1, 4, 30}[random.nextInt(3)];
       try {
         cells.assertRoutes(detail, maxArcCount, _ -> random.nextInt(targetStride) == 0);
@@ -294,7 +346,103 @@ class RouteTracerTest {
     new OracleCells(graph, 7, NO_HUBS, 0, 0).assertRoutes(Detail.ALL_ARCS, 250, id -> id % 50 == 0);
     OracleCells chain = new OracleCells(createChain(500, 0), 3, NO_HUBS, 0, 0);
     assertThatThrownBy(() -> chain.assertRoutes(Detail.ALL_ARCS, 99, id -> id == 499))
-        .hasMessageContaining("more than 99 edges");
+        .hasMessageContaining("region of more than 99 zero-weight edges");
+  }
+
+  @Test
+  void expandsMemoryForLongRouteAndRefusesItWithoutMentioningZeroWeights() {
+    OracleCells chain = new OracleCells(createChain(500, 1), 3, NO_HUBS, 0, 0);
+    assertThatThrownBy(() -> chain.assertRoutes(Detail.ALL_ARCS, 99, id -> id == 499))
+        .hasMessageContaining("a route has more than 99 edges")
+        .hasMessageNotContaining("zero");
+    chain.expansionFactor = 6;
+    chain.assertRoutes(Detail.ALL_ARCS, 99, id -> id == 499);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SUMS", "ALL_ARCS"})
+  void sharesRoundsAmongAllSources(Detail detail) {
+    // A lattice of 3 by 512 vertices has 256 cells, of which each route crosses at least half.
+    LongStream lattice =
+        LongStream.range(0, 3 * 511)
+            .flatMap(
+                vertex ->
+                    LongStream.of(
+                        vertex,
+                        vertex + 3,
+                        2 + vertex % 5,
+                        vertex,
+                        vertex + (vertex % 3 == 2 ? -2 : 1),
+                        3));
+    long[] sourceIds = LongStream.range(0, 64).toArray();
+    OracleCells cells =
+        new OracleCells(
+            TestGraph.fromTriples(false, lattice.toArray()), 256, NO_HUBS, 0, sourceIds);
+    // The caches hold only two sources in all cells.
+    cells.maxSweepCount = 2 * 256;
+    cells.assertRoutes(detail, 1_000_000, id -> id == 1535);
+    assertThat(cells.roundCount).isBetween(128, 2 * 256);
+  }
+
+  @Test
+  void boundsResponsesAtZeroWeightHub() {
+    OracleCells cells = new OracleCells(createStar(5000, 0), 10, 50, 0, 1, 2, 3, 4);
+    assertThatThrownBy(() -> cells.assertRoutes(Detail.SUMS, 500, id -> id == 77))
+        .hasMessageContaining("zero-weight");
+    assertThat(cells.maxRoundArcCount).isLessThan(500);
+    assertThat(cells.arcCount).isLessThan(1500);
+    cells.expansionFactor = 30;
+    cells.assertRoutes(Detail.SUMS, 500, id -> id == 77);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void boundsResponsesInCompleteGraph(Detail detail) {
+    // With equal weights, no cell can exclude an arc from a ghost.
+    OracleCells cells =
+        new OracleCells(createCompleteGraph(120, _ -> 1), 6, NO_HUBS, 0, 3, 50, 119);
+    cells.assertRoutes(detail, 200, _ -> true);
+    assertThat(cells.arcCount).isGreaterThan(10_000);
+    assertThat(cells.maxRoundArcCount).isLessThan(200);
+  }
+
+  @Test
+  void returnsAboutOneCandidatePerGhostInCompleteGraph() {
+    SplittableRandom random = new SplittableRandom(1);
+    TestGraph graph = createCompleteGraph(200, _ -> random.nextLong(10_000, 20_000));
+    OracleCells cells = new OracleCells(graph, 4, NO_HUBS, 0, 199);
+    cells.assertRoutes(Detail.LAST_ARC, 1_000_000, _ -> true);
+    // The vertices have 30,000 arcs from ghosts.
+    assertThat(cells.arcCount).isLessThan(1000);
+  }
+
+  @Test
+  void returnsOneOfManyParallelArcsPerCell() {
+    LongStream parallel =
+        LongStream.range(0, 3000).flatMap(index -> LongStream.of(index % 2, 1 + index % 2, 5));
+    OracleCells cells =
+        new OracleCells(TestGraph.fromTriples(false, parallel.toArray()), 3, 50, 0, 0);
+    cells.assertRoutes(Detail.ALL_ARCS, 100, id -> id == 2);
+    assertThat(cells.arcCount).isLessThanOrEqualTo(9);
+  }
+
+  private static TestGraph createStar(int leafCount, long weight) {
+    return TestGraph.fromTriples(
+        false,
+        LongStream.rangeClosed(1, leafCount)
+            .flatMap(leaf -> LongStream.of(0, leaf, weight))
+            .toArray());
+  }
+
+  private static TestGraph createCompleteGraph(int vertexCount, LongUnaryOperator weightOfHead) {
+    return TestGraph.fromTriples(
+        false,
+        LongStream.range(0, vertexCount)
+            .flatMap(
+                tail ->
+                    LongStream.range(0, tail)
+                        .flatMap(head -> LongStream.of(tail, head, weightOfHead.applyAsLong(head))))
+            .toArray());
   }
 
   private static TestGraph createChain(int vertexCount, long weight) {

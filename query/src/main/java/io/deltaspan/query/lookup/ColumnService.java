@@ -4,10 +4,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.engine.path.CellTracer;
 import io.deltaspan.engine.path.PathCells.CellVertices;
+import io.deltaspan.engine.path.PathCells.PageStart;
 import io.deltaspan.engine.path.PathCells.Trace;
 import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.CellAttributes;
+import io.deltaspan.format.snapshot.EdgeAttribute;
 import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.ScatterGather;
 import io.deltaspan.query.ScatterGather.Service;
@@ -23,14 +26,33 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 
 /** The requests of a {@link DistanceQuery}, as the node that stores the cell serves them. */
 final class ColumnService {
   /** One source of a result. */
   record Source(ResultCatalog.Reference result, int sourceIndex) {}
 
-  record TraceLookup(Source source, CellVertices vertices, long minHubKey, int prefetchArcCount) {}
+  record TraceLookup(
+      Source source,
+      CellVertices vertices,
+      long minHubKey,
+      int prefetchArcCount,
+      int maxArcCount) {}
+
+  record PageLookup(
+      Source source,
+      PageStart start,
+      long head,
+      long[] distance,
+      long minHubKey,
+      int maxArcCount) {}
+
+  /** Its response has the values by row and attribute. */
+  record AttributeLookup(
+      Source source, int cellIndex, int[] rows, List<EdgeAttribute> attributes) {}
+
+  private record AttributeKey(int cellIndex, String name)
+      implements PartSource.DerivedKey<long[]> {}
 
   /** Covers the cells from {@code firstCell} to {@code endCell}, exclusive. */
   record HubLookup(
@@ -39,7 +61,8 @@ final class ColumnService {
       int endCell,
       int[] hubIndexes,
       long[] distance,
-      long minHubKey) {}
+      long minHubKey,
+      int maxArcCount) {}
 
   /** Loads what reads need of {@code cells} and of the groups above them. */
   record Preload(Source source, List<Integer> cells) {}
@@ -61,6 +84,8 @@ final class ColumnService {
 
   final Service<TraceLookup, Trace> vertexTracing;
   final Service<HubLookup, Trace> hubTracing;
+  final Service<PageLookup, Trace> pageTracing;
+  final Service<AttributeLookup, long[][]> attributeReading;
   final Service<Preload, Boolean> preloading;
 
   private final ResultCatalog results;
@@ -83,6 +108,14 @@ final class ColumnService {
         replicaNodes.registerService(
             new RpcMethod<>("query.trace-hubs", RpcMethod.Codec.forJson(HubLookup.class), TRACE),
             lookup -> submitLookup(lookup.source(), result -> traceHubs(result, lookup)));
+    pageTracing =
+        replicaNodes.registerService(
+            new RpcMethod<>("query.trace-page", RpcMethod.Codec.forJson(PageLookup.class), TRACE),
+            lookup -> submitLookup(lookup.source(), result -> tracePage(result, lookup)));
+    attributeReading =
+        replicaNodes.registerService(
+            RpcMethod.forJson("query.attributes", AttributeLookup.class, long[][].class),
+            lookup -> submitLookup(lookup.source(), result -> readAttributes(result, lookup)));
     preloading =
         replicaNodes.registerService(
             RpcMethod.forJson("query.preload", Preload.class, Boolean.class),
@@ -113,7 +146,9 @@ final class ColumnService {
         result.cells().putComposed(cell, IS_PRELOADED, true, 0);
         CellVertices vertex =
             new CellVertices(cell, new int[1], new long[] {WeightFormat.OVERFLOW});
-        TraceLookup lookup = new TraceLookup(preload.source(), vertex, 0, PRELOADED_ARC_COUNT);
+        TraceLookup lookup =
+            new TraceLookup(
+                preload.source(), vertex, 0, PRELOADED_ARC_COUNT, 2 * PRELOADED_ARC_COUNT);
         tasks =
             tasks.thenCompose(
                 _ -> resources.preloads().submitTask(0, () -> traceVertices(result, lookup)));
@@ -135,22 +170,50 @@ final class ColumnService {
 
   private Trace traceVertices(ResultCatalog.Result result, TraceLookup lookup) {
     return createTracer(result, lookup.source(), lookup.vertices().cellIndex(), lookup.minHubKey())
-        .traceVertices(lookup.vertices(), lookup.prefetchArcCount());
+        .traceVertices(lookup.vertices(), lookup.prefetchArcCount(), lookup.maxArcCount());
   }
 
   private Trace traceHubs(ResultCatalog.Result result, HubLookup lookup) {
-    CellTracer tracer =
-        createTracer(result, lookup.source(), lookup.firstCell(), lookup.minHubKey());
-    IntToLongFunction minimumOfCell =
-        cell -> result.requireDistances().readMinimum(cell, lookup.source().sourceIndex());
-    return new Trace(
-        new long[0],
-        IntStream.range(lookup.firstCell(), lookup.endCell())
-            .mapToObj(
-                cell ->
-                    tracer.traceHubs(cell, lookup.hubIndexes(), lookup.distance(), minimumOfCell))
-            .flatMap(List::stream)
-            .toList());
+    return createTracer(result, lookup.source(), lookup.firstCell(), lookup.minHubKey())
+        .traceHubs(
+            lookup.firstCell(),
+            lookup.endCell(),
+            lookup.hubIndexes(),
+            lookup.distance(),
+            openMinima(result, lookup.source()),
+            lookup.maxArcCount());
+  }
+
+  private Trace tracePage(ResultCatalog.Result result, PageLookup lookup) {
+    return createTracer(result, lookup.source(), lookup.start().cellIndex(), lookup.minHubKey())
+        .tracePage(
+            lookup.start(),
+            lookup.head(),
+            lookup.distance(),
+            openMinima(result, lookup.source()),
+            lookup.maxArcCount());
+  }
+
+  private static IntToLongFunction openMinima(ResultCatalog.Result result, Source source) {
+    return cell -> result.requireDistances().readMinimum(cell, source.sourceIndex());
+  }
+
+  private static long[][] readAttributes(ResultCatalog.Result result, AttributeLookup lookup) {
+    long[][] values = new long[lookup.rows().length][lookup.attributes().size()];
+    for (int index = 0; index < lookup.attributes().size(); index++) {
+      EdgeAttribute attribute = lookup.attributes().get(index);
+      long[] column =
+          result
+              .cells()
+              .getDerived(
+                  new AttributeKey(lookup.cellIndex(), attribute.name()),
+                  () -> CellAttributes.readColumn(result.cells(), lookup.cellIndex(), attribute),
+                  rows -> 8L * rows.length);
+      for (int row = 0; row < values.length; row++) {
+        values[row][index] = column[lookup.rows()[row]];
+      }
+    }
+    return values;
   }
 
   private CellTracer createTracer(

@@ -6,31 +6,42 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ShortestPath;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.SingleFlight;
 import io.deltaspan.engine.path.PathArc;
 import io.deltaspan.engine.path.PathCells;
 import io.deltaspan.engine.path.PathCells.CellVertices;
+import io.deltaspan.engine.path.PathCells.Trace;
 import io.deltaspan.engine.path.PathTracer;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.EdgeAttribute;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.ScatterGather;
 import io.deltaspan.query.ScatterGather.Request;
 import io.deltaspan.query.ScatterGather.Workload;
 import io.deltaspan.query.lookup.ColumnService.HubLookup;
+import io.deltaspan.query.lookup.ColumnService.PageLookup;
 import io.deltaspan.query.lookup.ColumnService.Preload;
 import io.deltaspan.query.lookup.ColumnService.Source;
 import io.deltaspan.query.lookup.ColumnService.TraceLookup;
+import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +51,18 @@ public final class DistanceQuery {
    * The memory of an arc in a path search, with its share of the hash tables, but without its
    * distance's words.
    */
-  private static final int BYTES_PER_ARC = 216;
+  private static final int BYTES_PER_ARC = 224;
+
+  // An edge of a response, as objects and then as JSON: alone, per sum, and per byte of a text id.
+  private static final int BYTES_PER_EDGE = 480;
+  private static final int BYTES_PER_SUM = 176;
+  private static final int BYTES_PER_NAME_BYTE = 5;
+
+  /** A response up to this size reserves nothing, so that it never waits. */
+  private static final int SMALL_RESPONSE_BYTES = 1 << 20;
+
+  private static final int NAME_BATCH_SIZE = 4096;
+  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(10);
 
   /** A node's cells are cut into ranges of at most so many, which its threads share. */
   private static final int MAX_RANGE_CELL_COUNT = 16;
@@ -55,12 +77,17 @@ public final class DistanceQuery {
   private final ReadPacer pacer;
   private final Path spillDirectory;
 
+  /**
+   * For the responses of long paths. It is apart from that of exports, which may hold theirs long.
+   */
+  private final MemoryPool responseMemory;
+
   /** Most routes of a source pass the same few hubs, each of which costs a call to every node. */
-  private final Cache<HubKey, List<PathArc>> hubArcs;
+  private final Cache<HubKey, Trace> hubArcs;
 
   private final Cache<String, Boolean> preloadedJobs =
       Caffeine.newBuilder().maximumSize(1000).expireAfterAccess(Duration.ofMinutes(10)).build();
-  private final SingleFlight<HubKey, List<PathArc>> hubLoads = new SingleFlight<>();
+  private final SingleFlight<HubKey, Trace> hubLoads = new SingleFlight<>();
 
   public DistanceQuery(
       ResultCatalog results,
@@ -73,6 +100,7 @@ public final class DistanceQuery {
     this.resolver = resolver;
     this.replicaNodes = replicaNodes;
     this.resources = resources;
+    responseMemory = new MemoryPool(4 * resources.requestBytes(), "long paths");
     columns = new ColumnService(results, replicaNodes, resources);
     pacer =
         new ReadPacer(
@@ -80,7 +108,7 @@ public final class DistanceQuery {
     hubArcs =
         Caffeine.newBuilder()
             .maximumWeight(resources.requestBytes() / 4 / BYTES_PER_ARC)
-            .weigher((HubKey _, List<PathArc> arcs) -> 1 + arcs.size())
+            .weigher((HubKey _, Trace trace) -> 1 + trace.arcs().size())
             .expireAfterAccess(Duration.ofMinutes(10))
             .executor(Runnable::run)
             .build();
@@ -91,14 +119,31 @@ public final class DistanceQuery {
     pacer.awaitTurn();
   }
 
-  public Distance readDistance(String jobId, String source, String vertex) {
+  /** With {@code sumNames}, also sums these attributes along the path. */
+  public Distance readDistance(String jobId, String source, String vertex, List<String> sumNames) {
     return pacer.measureRead(
-        () -> results.readResult(jobId, result -> readDistance(result, source, vertex)));
+        () ->
+            results.readResult(
+                jobId,
+                result ->
+                    sumNames.isEmpty()
+                        ? readDistance(result, source, vertex)
+                        : readSums(result, source, vertex, sumNames)));
   }
 
-  public ShortestPath tracePath(String jobId, String source, String vertex) {
+  /** {@code holder} must close the reservation that it gets once the response is sent. */
+  public ShortestPath tracePath(
+      String jobId,
+      String source,
+      String vertex,
+      List<String> sumNames,
+      Consumer<MemoryPool.Reservation> holder) {
+    MemoryPool.Reservation memory = responseMemory.reserveBytes(0, MEMORY_TIMEOUT);
+    holder.accept(memory);
     return pacer.measureRead(
-        () -> results.readResult(jobId, result -> tracePath(result, source, vertex)));
+        () ->
+            results.readResult(
+                jobId, result -> tracePath(result, source, vertex, sumNames, memory)));
   }
 
   private Distance readDistance(ResultCatalog.Result result, String source, String vertex) {
@@ -110,28 +155,68 @@ public final class DistanceQuery {
             VertexAddress.getCellIndex(address),
             new int[] {VertexAddress.getLocalIndex(address)},
             new long[] {PathCells.NOT_TRACED});
-    long[] distances = cells.traceVertices(List.of(target), 0, 0).getFirst().distances();
+    long[] distances = cells.traceVertices(List.of(target), 0, 0, 0).getFirst().distances();
     long distance = result.layout().weightFormat().toDistanceLayout().roundDistance(distances, 0);
     return new Distance(source, vertex, formatDistance(result, distance));
   }
 
-  private ShortestPath tracePath(ResultCatalog.Result result, String source, String vertex) {
+  /** The sums are exact, so the arcs are added as they are found, and no path is too long. */
+  private Distance readSums(
+      ResultCatalog.Result result, String source, String vertex, List<String> sumNames) {
     RemoteCells cells = new RemoteCells(result, source);
     cells.startPreloading();
     long target = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
-    long sourceAddress = result.requireDistances().getSpec().sourceAddresses()[cells.sourceIndex];
+    PathSums sums =
+        new PathSums(replicaNodes, columns, result, cells.source, findAttributes(result, sumNames));
+    List<PathArc> pending = new ArrayList<>();
+    Consumer<List<PathArc>> adder =
+        arcs -> {
+          pending.addAll(arcs);
+          if (pending.size() >= PathSums.BATCH_ARC_COUNT) {
+            sums.addArcs(pending, () -> {});
+            pending.clear();
+          }
+        };
+    long distance = cells.runTracer(tracer -> tracer.walkRoute(target, adder));
+    sums.addArcs(pending, () -> {});
+    return distance == WeightFormat.UNREACHABLE
+        ? new Distance(source, vertex, null)
+        : new Distance(source, vertex, formatDistance(result, distance), sums.formatSums());
+  }
+
+  private static List<EdgeAttribute> findAttributes(
+      ResultCatalog.Result result, List<String> names) {
+    return names.stream()
+        .map(name -> LoadDetail.decode(result.snapshot()).columns().getAttribute(name))
+        .distinct()
+        .toList();
+  }
+
+  private ShortestPath tracePath(
+      ResultCatalog.Result result,
+      String source,
+      String vertex,
+      List<String> sumNames,
+      MemoryPool.Reservation memory) {
+    RemoteCells cells = new RemoteCells(result, source);
+    cells.startPreloading();
+    long target = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
+    List<EdgeAttribute> attributes = findAttributes(result, sumNames);
     WeightFormat format = result.layout().weightFormat();
     DistanceLayout arithmetic = format.toDistanceLayout();
-    long arcBytes = BYTES_PER_ARC + (long) Long.BYTES * arithmetic.getWordCount();
-    long maxArcCount = resources.requestBytes() / arcBytes;
-    PathTracer.Route route =
-        resources.readWithSpillStore(
-            spillDirectory,
-            store ->
-                new PathTracer(result.layout(), cells, sourceAddress, maxArcCount, store)
-                    .traceRoute(target));
+    PathTracer.Route route = cells.runTracer(tracer -> tracer.traceRoute(target));
     List<PathArc> arcs = route.arcs();
-    List<String> tails = nameTails(result, arcs);
+    long edgeBytes =
+        BYTES_PER_EDGE
+            + attributes.stream()
+                .mapToLong(attribute -> BYTES_PER_SUM + 2L * attribute.name().length())
+                .sum();
+    LongConsumer reserver =
+        nameBytes ->
+            reserveResponse(
+                memory, arcs.size(), arcs.size() * edgeBytes + BYTES_PER_NAME_BYTE * nameBytes);
+    reserver.accept(0);
+    List<String> tails = nameTails(result, arcs, reserver);
     List<ShortestPath.Edge> edges = new ArrayList<>();
     for (int index = 0; index < arcs.size(); index++) {
       boolean isLast = index == arcs.size() - 1;
@@ -149,7 +234,31 @@ public final class DistanceQuery {
     }
     ShortestPath path =
         new ShortestPath(source, vertex, formatDistance(result, route.distance()), edges);
-    return result.requireDistances().getSpec().inbound() ? reversePath(path, format) : path;
+    ShortestPath travelled = result.isInbound() ? reversePath(path, format) : path;
+    if (attributes.isEmpty()) {
+      return travelled;
+    }
+    PathSums sums = new PathSums(replicaNodes, columns, result, cells.source, attributes);
+    List<ShortestPath.Edge> summed = new ArrayList<>();
+    sums.addArcs(
+        result.isInbound() ? arcs.reversed() : arcs,
+        () -> summed.add(travelled.edges().get(summed.size()).withSums(sums.formatSums())));
+    return new ShortestPath(source, vertex, path.distance(), summed);
+  }
+
+  private void reserveResponse(MemoryPool.Reservation memory, int edgeCount, long sizeBytes) {
+    if (sizeBytes > responseMemory.getLimitBytes()) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "the %d edges of the path need at least %d MiB with their ids and sums, but this node has %d MiB for paths"
+              .formatted(
+                  edgeCount,
+                  Math.ceilDiv(sizeBytes, 1 << 20),
+                  responseMemory.getLimitBytes() >> 20));
+    }
+    if (sizeBytes > SMALL_RESPONSE_BYTES) {
+      memory.resize(sizeBytes, MEMORY_TIMEOUT);
+    }
   }
 
   /**
@@ -180,12 +289,29 @@ public final class DistanceQuery {
     return new ShortestPath(path.source(), path.vertex(), path.distance(), edges);
   }
 
-  private List<String> nameTails(ResultCatalog.Result result, List<PathArc> arcs) {
+  /** Passes the length of the text ids so far to {@code reserver}, after each batch. */
+  private List<String> nameTails(
+      ResultCatalog.Result result, List<PathArc> arcs, LongConsumer reserver) {
     VertexResolver.NameSource names = result.names();
-    return names == null
-        ? arcs.stream().map(arc -> Long.toString(arc.tailId())).toList()
-        : resolver.readNames(
-            result.snapshot(), names.textIds(), arcs.stream().mapToLong(PathArc::tail).toArray());
+    if (names == null) {
+      return arcs.stream().map(arc -> Long.toString(arc.tailId())).toList();
+    }
+    List<String> tails = new ArrayList<>();
+    long nameBytes = 0;
+    while (tails.size() < arcs.size()) {
+      List<PathArc> batch =
+          arcs.subList(tails.size(), Math.min(arcs.size(), tails.size() + NAME_BATCH_SIZE));
+      for (String name :
+          resolver.readNames(
+              result.snapshot(),
+              names.textIds(),
+              batch.stream().mapToLong(PathArc::tail).toArray())) {
+        tails.add(name);
+        nameBytes += name.getBytes(StandardCharsets.UTF_8).length;
+      }
+      reserver.accept(nameBytes);
+    }
+    return tails;
   }
 
   private static @Nullable String formatDistance(ResultCatalog.Result result, long distance) {
@@ -198,7 +324,7 @@ public final class DistanceQuery {
   private final class RemoteCells implements PathCells {
     final int sourceIndex;
     private final ResultCatalog.Result result;
-    private final Source source;
+    final Source source;
 
     RemoteCells(ResultCatalog.Result result, String sourceName) {
       this.result = result;
@@ -206,31 +332,56 @@ public final class DistanceQuery {
       source = new Source(results.createReference(result), sourceIndex);
     }
 
+    <T> T runTracer(Function<PathTracer, T> search) {
+      long sourceAddress = result.requireDistances().getSpec().sourceAddresses()[sourceIndex];
+      int wordCount = result.layout().weightFormat().toDistanceLayout().getWordCount();
+      long maxArcCount = resources.requestBytes() / (BYTES_PER_ARC + (long) Long.BYTES * wordCount);
+      return resources.readWithSpillStore(
+          spillDirectory,
+          store ->
+              search.apply(
+                  new PathTracer(result.layout(), this, sourceAddress, maxArcCount, store)));
+    }
+
     @Override
     public List<Trace> traceVertices(
-        List<CellVertices> vertices, long minHubKey, int prefetchArcCount) {
+        List<CellVertices> vertices, long minHubKey, int prefetchArcCount, int maxArcCount) {
       List<Request<TraceLookup>> requests =
           vertices.stream()
               .map(
                   cell ->
                       new Request<>(
                           result.getBlobId(cell.cellIndex()),
-                          new TraceLookup(source, cell, minHubKey, prefetchArcCount)))
+                          new TraceLookup(source, cell, minHubKey, prefetchArcCount, maxArcCount)))
               .toList();
       return replicaNodes.gatherResponses(Workload.LOOKUP, columns.vertexTracing, requests);
     }
 
     @Override
-    public List<PathArc> traceHubs(int[] hubIndexes, long[] distance, long minHubKey) {
+    public List<Trace> tracePages(
+        List<PageStart> starts, long head, long[] distance, long minHubKey, int maxArcCount) {
+      List<Request<PageLookup>> requests =
+          starts.stream()
+              .map(
+                  start ->
+                      new Request<>(
+                          result.getBlobId(start.cellIndex()),
+                          new PageLookup(source, start, head, distance, minHubKey, maxArcCount)))
+              .toList();
+      return replicaNodes.gatherResponses(Workload.LOOKUP, columns.pageTracing, requests);
+    }
+
+    @Override
+    public Trace traceHubs(int[] hubIndexes, long[] distance, long minHubKey, int maxArcCount) {
       return hubIndexes.length > 1
-          ? callAllCells(hubIndexes, distance, minHubKey)
+          ? callAllCells(hubIndexes, distance, minHubKey, maxArcCount)
           : hubLoads.getOrLoad(
               hubArcs.asMap(),
               new HubKey(result.job().jobId(), sourceIndex, hubIndexes[0]),
-              () -> callAllCells(hubIndexes, distance, minHubKey));
+              () -> callAllCells(hubIndexes, distance, minHubKey, maxArcCount));
     }
 
-    private List<PathArc> callAllCells(int[] hubIndexes, long[] distance, long minHubKey) {
+    private Trace callAllCells(int[] hubIndexes, long[] distance, long minHubKey, int maxArcCount) {
       int[] starts =
           ScatterGather.cutRuns(
               listFirstReplicaNodes(),
@@ -238,12 +389,18 @@ public final class DistanceQuery {
       List<Request<HubLookup>> requests = new ArrayList<>();
       for (int run = 0; run + 1 < starts.length; run++) {
         HubLookup lookup =
-            new HubLookup(source, starts[run], starts[run + 1], hubIndexes, distance, minHubKey);
+            new HubLookup(
+                source,
+                starts[run],
+                starts[run + 1],
+                hubIndexes,
+                distance,
+                minHubKey,
+                maxArcCount / (starts.length - 1));
         requests.add(new Request<>(result.getBlobId(starts[run]), lookup));
       }
-      return replicaNodes.gatherResponses(Workload.LOOKUP, columns.hubTracing, requests).stream()
-          .flatMap(trace -> trace.arcs().stream())
-          .toList();
+      return Trace.joinTraces(
+          replicaNodes.gatherResponses(Workload.LOOKUP, columns.hubTracing, requests));
     }
 
     /**

@@ -15,6 +15,7 @@ import io.deltaspan.query.ScatterGather;
 import io.deltaspan.query.UserValues;
 import io.deltaspan.query.artifact.ArtifactReader;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.tables.rows.EndpointColumns;
 import io.deltaspan.transport.rpc.RpcMethod;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -22,6 +23,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
@@ -76,7 +78,12 @@ public final class VertexResolver {
 
   private static final PartSource.Decoder<VertexNames> NAMES =
       new PartSource.Decoder<>(VertexNames::decode, VertexNames::getMemoryBytes);
+  private static final PartSource.DerivedKey<Integer> MAX_NAME_LENGTH =
+      new PartSource.DerivedKey<>() {};
   private static final int MAX_NAMED_IDS = 10;
+
+  /** The longest name on its way: as JSON on both nodes, and as a string. */
+  private static final int PENDING_NAME_BYTES = 4 * EndpointColumns.MAX_NAME_BYTES;
 
   /**
    * A resolution with more requests, each of which may read a part from disk, is hedged as a table.
@@ -96,6 +103,8 @@ public final class VertexResolver {
   private final ArtifactReader artifacts;
   private final ScatterGather.Service<Lookup, long[]> resolving;
   private final ScatterGather.Service<Lookup, String[]> nameReading;
+  private final ScatterGather.Service<BlobId, Integer> nameMeasuring;
+  private final int maxPendingNameCount;
 
   public VertexResolver(
       ScatterGather replicaNodes, ArtifactReader artifacts, ReadResources resources) {
@@ -108,6 +117,61 @@ public final class VertexResolver {
     nameReading =
         replicaNodes.registerService(
             READ_NAMES, lookup -> resources.lookups().submitTask(0, () -> findNames(lookup)));
+    nameMeasuring =
+        replicaNodes.registerService(
+            RpcMethod.forJson("query.measure-names", BlobId.class, Integer.class),
+            part -> resources.tables().submitTask(0, () -> measureNames(part)));
+    maxPendingNameCount = resources.fitWindow(PENDING_NAME_BYTES, MAX_PENDING_VALUE_COUNT);
+  }
+
+  private int measureNames(BlobId part) {
+    PartSource parts = artifacts.openArtifact(part.artifactId());
+    return parts.getComposed(
+        part.partIndex(),
+        MAX_NAME_LENGTH,
+        () -> VertexNames.decode(parts.readPart(part.partIndex())).findMaxLength(),
+        _ -> Integer.BYTES);
+  }
+
+  /**
+   * Returns the length of the snapshot's longest text id in UTF-8, or 0 if its ids are integers.
+   */
+  public int findMaxNameBytes(SnapshotRecord snapshot) {
+    LoadDetail detail = LoadDetail.decode(snapshot);
+    TextIds textIds = detail.textIds();
+    if (textIds == null) {
+      return 0;
+    }
+    long artifactId = snapshot.load().artifactId();
+    int[] partIds =
+        IntStream.range(0, detail.layout().countCells())
+            .map(cell -> textIds.firstPart() + cell)
+            .toArray();
+    Supplier<long[]> measurement =
+        () -> {
+          List<ScatterGather.Request<BlobId>> requests =
+              Arrays.stream(partIds)
+                  .mapToObj(partId -> new BlobId(artifactId, partId))
+                  .map(part -> new ScatterGather.Request<>(part, part))
+                  .toList();
+          return new long[] {
+            Collections.max(
+                replicaNodes.gatherResponses(ScatterGather.Workload.TABLE, nameMeasuring, requests))
+          };
+        };
+    return artifacts
+        .openArtifact(artifactId)
+        .getDerived(
+            MAX_NAME_LENGTH,
+            () ->
+                (int)
+                    cache
+                        .getValues(
+                            new BlobId(artifactId, textIds.firstPart()),
+                            Arrays.stream(partIds),
+                            new ByteWriter().putString("longest name"),
+                            measurement)[0],
+            _ -> Integer.BYTES);
   }
 
   private long[] readAddresses(Lookup lookup) {
@@ -264,6 +328,7 @@ public final class VertexResolver {
         keys,
         partOfKey,
         overlayPart,
+        MAX_PENDING_VALUE_COUNT,
         (found, position, index) -> addresses[index] = found[position]);
     return addresses;
   }
@@ -323,7 +388,13 @@ public final class VertexResolver {
   private void visitNames(
       SnapshotRecord snapshot, TextIds textIds, long[] addresses, ResponseSink<String[]> sink) {
     callReplicaNodes(
-        snapshot, nameReading, addresses, address -> findNamePart(textIds, address), 0, sink);
+        snapshot,
+        nameReading,
+        addresses,
+        address -> findNamePart(textIds, address),
+        0,
+        maxPendingNameCount,
+        sink);
   }
 
   private static int findNamePart(TextIds textIds, long address) {
@@ -337,13 +408,15 @@ public final class VertexResolver {
       long[] values,
       LongToIntFunction partOfValue,
       int overlayPart,
+      int maxPendingCount,
       ResponseSink<T> sink) {
     Int2ObjectMap<IntArrayList> openBatchOfPart = new Int2ObjectOpenHashMap<>();
     List<IntArrayList> batches = new ArrayList<>();
     for (int index = 0; index < values.length; index++) {
       int partIndex = partOfValue.applyAsInt(values[index]);
       IntArrayList batch = openBatchOfPart.get(partIndex);
-      if (batch == null || batch.size() == MAX_CALL_SIZE) {
+      if (batch == null
+          || batch.size() == Math.min(MAX_CALL_SIZE, Math.ceilDiv(maxPendingCount, 2))) {
         batch = new IntArrayList();
         openBatchOfPart.put(partIndex, batch);
         batches.add(batch);
@@ -353,7 +426,7 @@ public final class VertexResolver {
     for (int start = 0; start < batches.size(); ) {
       List<ScatterGather.Request<Lookup>> requests = new ArrayList<>();
       for (int valueCount = 0;
-          start + requests.size() < batches.size() && valueCount < MAX_PENDING_VALUE_COUNT; ) {
+          start + requests.size() < batches.size() && valueCount < maxPendingCount; ) {
         long[] batchValues =
             batches
                 .get(start + requests.size())

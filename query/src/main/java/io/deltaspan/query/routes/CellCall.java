@@ -40,36 +40,55 @@ record CellCall(Header header, RouteCells.Query query) {
     WALK_BACK
   }
 
-  /** {@code count} is that of the nearest sources, or of the prefetched vertices. */
+  /**
+   * What the calls of one round trip share.
+   *
+   * @param count that of the nearest sources
+   */
   record Header(
       ResultCatalog.Reference result,
       Operation operation,
       int count,
       @Nullable RouteOptions options,
+      RouteCells.Hubs hubs,
       ResultCatalog.@Nullable Reference base) {}
 
-  static final RpcMethod<CellCall, long[][]> METHOD =
-      new RpcMethod<>(
-          "routes.cell",
-          new RpcMethod.Codec<>(CellCall::encode, CellCall::decode),
-          new RpcMethod.Codec<>(CellCall::encodeColumns, CellCall::decodeColumns));
+  static final String METHOD_NAME = "routes.cell";
 
-  private byte[] encode() {
-    return new ByteWriter()
-        .putByteArray(Json.encode(header))
-        .putInt(query.cellIndex())
-        .putPackedInts(query.sources())
-        .putPackedInts(query.vertices())
-        .putPackedLongs(query.values())
-        .toByteArray();
+  /** The calls to one node, which have one header. */
+  static final RpcMethod.Codec<List<CellCall>> LIST_CODEC =
+      new RpcMethod.Codec<>(CellCall::encodeCalls, CellCall::decodeCalls);
+
+  static final RpcMethod.Codec<long[][]> RESPONSE_CODEC =
+      new RpcMethod.Codec<>(CellCall::encodeColumns, CellCall::decodeColumns);
+
+  private static byte[] encodeCalls(List<CellCall> calls) {
+    ByteWriter output = new ByteWriter().putByteArray(Json.encode(calls.getFirst().header));
+    for (CellCall call : calls) {
+      output
+          .putInt(call.query.cellIndex())
+          .putPackedInts(call.query.sources())
+          .putPackedInts(call.query.vertices())
+          .putPackedLongs(call.query.values());
+    }
+    return output.toByteArray();
   }
 
-  private static CellCall decode(byte[] content) {
+  private static List<CellCall> decodeCalls(byte[] content) {
     ByteReader input = new ByteReader(content);
-    return new CellCall(
-        Json.decode(input.getByteArray(), Header.class),
-        new RouteCells.Query(
-            input.getInt(), input.getPackedInts(), input.getPackedInts(), input.getPackedLongs()));
+    Header header = Json.decode(input.getByteArray(), Header.class);
+    List<CellCall> calls = new ArrayList<>();
+    while (input.hasRemaining()) {
+      calls.add(
+          new CellCall(
+              header,
+              new RouteCells.Query(
+                  input.getInt(),
+                  input.getPackedInts(),
+                  input.getPackedInts(),
+                  input.getPackedLongs())));
+    }
+    return calls;
   }
 
   private static byte[] encodeColumns(long[][] columns) {

@@ -1,7 +1,10 @@
 package io.deltaspan.query.routes;
 
+import io.deltaspan.engine.route.ArcList;
 import io.deltaspan.engine.route.CellWalker;
 import io.deltaspan.engine.route.RouteCells.Query;
+import io.deltaspan.engine.route.RouteCells.Walk;
+import io.deltaspan.engine.route.RouteOptions;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.CellCoordinates;
 import io.deltaspan.format.snapshot.SnapshotReader;
@@ -15,8 +18,14 @@ import java.util.function.Supplier;
 public final class CellService {
   private static final PartSource.DerivedKey<long[]> IDS_KEY = new PartSource.DerivedKey<>() {};
 
-  /** The rows of sweeps, and the decoding of a cell's arcs. */
+  /** The rows of sweeps, and the decoding of an ordinary cell's arcs. */
   private static final int TASK_BYTES = 32 << 20;
+
+  /** The decoding of a larger cell's arcs and of one attribute, and the bits of a batch. */
+  private static final int BYTES_PER_EDGE = 160;
+
+  /** Bounds a response, even if a node with more memory has asked for it. */
+  private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
   /** A sweep holds a batch of distances as rows and as columns. */
   private static final int BYTES_PER_WORD = 2 * Long.BYTES;
@@ -44,8 +53,7 @@ public final class CellService {
         reference,
         result -> {
           StoredCell cell = new StoredCell(result, call.query().cellIndex(), caches);
-          long sizeBytes =
-              TASK_BYTES + BYTES_PER_WORD * cell.countBatchWords(call.query().sources().length);
+          long sizeBytes = estimateTaskBytes(result, cell, call);
           ResultCatalog.Reference baseReference = call.header().base();
           if (baseReference == null) {
             return submitTask(reference, sizeBytes, () -> answerCall(result, cell, call));
@@ -62,9 +70,39 @@ public final class CellService {
         });
   }
 
+  private static long estimateTaskBytes(
+      ResultCatalog.Result result, StoredCell cell, CellCall call) {
+    Query query = call.query();
+    CellCall.Header header = call.header();
+    long edgeCount =
+        switch (header.operation()) {
+          case PREPARE_PAIRS, READ_EXPOSED, WALK_BACK ->
+              result.layout().countDecodedEdges(query.cellIndex());
+          case READ_PAIRS, READ_NEAREST, COMPARE, READ_IDS, READ_COORDINATES -> 0;
+        };
+    RouteOptions options = header.options();
+    long responseBytes =
+        options == null
+            ? 0
+            : parseWalk(result, query, options).maxArcCount() * estimateArcBytes(result, options);
+    int sourceCount =
+        query.sources().length > 0 ? query.sources().length : header.hubs().sources().length;
+    return Math.max(TASK_BYTES, BYTES_PER_EDGE * edgeCount)
+        + BYTES_PER_WORD * cell.countBatchWords(sourceCount)
+        + responseBytes;
+  }
+
+  private static long estimateArcBytes(ResultCatalog.Result result, RouteOptions options) {
+    return ArcList.estimateArcBytes(result.layout().weightFormat().toDistanceLayout(), options);
+  }
+
+  private static Walk parseWalk(ResultCatalog.Result result, Query query, RouteOptions options) {
+    return Walk.fromQuery(query, MAX_RESPONSE_BYTES / estimateArcBytes(result, options));
+  }
+
   private CompletableFuture<long[][]> submitTask(
       ResultCatalog.Reference reference, long sizeBytes, Supplier<long[][]> task) {
-    return resources.submitRead(resources.tables(), sizeBytes, results.guardRead(reference, task));
+    return resources.submitRead(resources.routes(), sizeBytes, results.guardRead(reference, task));
   }
 
   private static long[][] answerCall(ResultCatalog.Result result, StoredCell cell, CellCall call) {
@@ -88,15 +126,12 @@ public final class CellService {
       }
       case READ_EXPOSED ->
           new long[][] {CellWalker.readDistances(result.layout(), parts, cell, query)};
-      case WALK_BACK ->
-          CellWalker.walkBack(
-                  result.layout(),
-                  parts,
-                  cell,
-                  query,
-                  Objects.requireNonNull(call.header().options()),
-                  call.header().count())
-              .toColumns();
+      case WALK_BACK -> {
+        RouteOptions options = Objects.requireNonNull(call.header().options());
+        Walk walk = parseWalk(result, query, options);
+        yield CellWalker.walkBack(result.layout(), parts, cell, walk, call.header().hubs(), options)
+            .toColumns();
+      }
     };
   }
 }

@@ -3,11 +3,14 @@ package io.deltaspan.query.routes;
 import io.deltaspan.api.FlowRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.engine.route.RouteOptions;
+import io.deltaspan.engine.route.RouteTracer;
 import io.deltaspan.format.ExactSum;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.result.DistanceResult;
@@ -26,6 +29,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
 /**
@@ -39,14 +43,19 @@ public final class FlowQuery implements AutoCloseable {
   }
 
   private static final int MAX_TASK_ROW_COUNT = 1 << 17;
+
+  /** The arrays of a task, and its calls for distances. */
+  private static final int BYTES_PER_TASK_ROW = 80;
+
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(10);
   private static final RouteOptions OPTIONS =
       new RouteOptions(RouteOptions.Detail.ALL_ARCS, List.of(), false);
 
   /**
-   * The rows from {@code start} to {@code end} in the order by source, and those without a route.
+   * A task has routed its rows up to {@code nextRow}, and had no memory for those from there to
+   * {@code end}. Both are positions in the order by source.
    */
-  private record RoutedRows(int end, int[] unreachedRows) {}
+  private record RoutedRows(int nextRow, int end, int[] unreachedRows) {}
 
   private final RouteService service;
   private final FlowRequest request;
@@ -58,6 +67,7 @@ public final class FlowQuery implements AutoCloseable {
   private final FlowTotals totals;
   private final List<String> notes = new ArrayList<>();
   private long tableBytes;
+  private int maxNameBytes;
 
   // By the index of an id in the table.
   private final long[] addresses;
@@ -109,17 +119,13 @@ public final class FlowQuery implements AutoCloseable {
   }
 
   private void reserveMemory(long sizeBytes) {
-    checkMemory(sizeBytes);
-    memory.resize(sizeBytes, MEMORY_TIMEOUT);
-  }
-
-  private void checkMemory(long sizeBytes) {
     if (sizeBytes > maxMemoryBytes) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
           "the demands and their flows need more than %d MiB, a quarter of this node's memory; split %s by source, and add the flows of the parts"
               .formatted(maxMemoryBytes >> 20, request.fileName()));
     }
+    memory.resize(sizeBytes, MEMORY_TIMEOUT);
   }
 
   private boolean isKnown(int row) {
@@ -181,13 +187,24 @@ public final class FlowQuery implements AutoCloseable {
     BitSet unreachedRows = new BitSet();
     OrderedWindow.runTasks(
         IntStream.range(1, cuts.length).iterator(),
-        service::countThreads,
-        task -> service.submitTask(() -> routeRows(bySource.order(), cuts[task - 1], cuts[task])),
-        routed -> {
-          Arrays.stream(routed.unreachedRows()).forEach(unreachedRows::set);
-          reserveMemory(tableBytes + totals.estimateMemoryBytes());
-          listener.reportProgress((double) routed.end() / bySource.order().length);
+        service.getExecutor()::countThreads,
+        task -> submitRows(bySource.order(), cuts[task - 1], cuts[task]),
+        first -> {
+          Arrays.stream(first.unreachedRows()).forEach(unreachedRows::set);
+          for (RoutedRows routed = first; ; ) {
+            reserveMemory(tableBytes + totals.estimateMemoryBytes());
+            if (routed.nextRow() == routed.end()) {
+              break;
+            }
+            routed =
+                Futures.awaitOrCancel(submitRows(bySource.order(), routed.nextRow(), routed.end()));
+          }
+          listener.reportProgress((double) first.end() / bySource.order().length);
         });
+    maxNameBytes = service.resolver.findMaxNameBytes(cells.getResult().snapshot());
+    memory.resize(
+        tableBytes + totals.estimateMemoryBytes() + totals.estimatePieceBytes(maxNameBytes),
+        MEMORY_TIMEOUT);
     if (!unreachedRows.isEmpty()) {
       notes.add(
           "%s are unreachable; the first is %s"
@@ -197,18 +214,33 @@ public final class FlowQuery implements AutoCloseable {
     return notes;
   }
 
-  /** A task has whole sources, unless one has too many rows. */
+  /**
+   * A task has whole sources, unless one has too many rows. They share their rounds, so there are
+   * only as many tasks as the threads, the memory and the cells' caches call for.
+   */
   private int[] cutTasks(int[] starts) {
-    int maxSourceCount = ResultCells.countBlockSources(cells.getResult().layout());
+    SnapshotLayout layout = cells.getResult().layout();
+    long[] sweepCounts = new long[starts.length - 1];
+    Arrays.setAll(
+        sweepCounts,
+        key ->
+            key == 0 ? 0 : RouteTracer.estimateSweepCount(layout, starts[key + 1] - starts[key]));
+    long maxSweepCount =
+        Math.min(
+            cells.countBlockSweeps(),
+            Math.ceilDiv(Arrays.stream(sweepCounts).sum(), service.getExecutor().countThreads()));
     IntArrayList cuts = IntArrayList.of(starts[1]);
+    long sweepCount = 0;
     int sourceCount = 0;
     for (int key = 1; key + 1 < starts.length; key++) {
       if (starts[key] > cuts.topInt()
-          && (sourceCount >= maxSourceCount
+          && ((sweepCount >= maxSweepCount && sourceCount >= ResultCells.MIN_BLOCK_SOURCE_COUNT)
               || starts[key + 1] - cuts.topInt() > MAX_TASK_ROW_COUNT)) {
         cuts.add(starts[key]);
+        sweepCount = 0;
         sourceCount = 0;
       }
+      sweepCount += sweepCounts[key];
       sourceCount += starts[key] < starts[key + 1] ? 1 : 0;
       while (starts[key + 1] - cuts.topInt() > MAX_TASK_ROW_COUNT) {
         cuts.add(cuts.topInt() + MAX_TASK_ROW_COUNT);
@@ -218,7 +250,17 @@ public final class FlowQuery implements AutoCloseable {
     return cuts.toIntArray();
   }
 
-  private RoutedRows routeRows(int[] order, int start, int end) {
+  private Future<RoutedRows> submitRows(int[] order, int start, int end) {
+    return service
+        .getExecutor()
+        .submitTask(
+            this,
+            (long) BYTES_PER_TASK_ROW * (end - start),
+            taskMemory -> routeRows(order, start, end, taskMemory));
+  }
+
+  /** Returns early if the totals need memory, for which only the request's own thread may wait. */
+  private RoutedRows routeRows(int[] order, int start, int end, RouteTracer.Memory taskMemory) {
     int[] rows = Arrays.copyOfRange(order, start, end);
     int[] sources =
         KeyGroups.selectInts(sourceIndexes, KeyGroups.selectInts(table.sources(), rows));
@@ -235,21 +277,24 @@ public final class FlowQuery implements AutoCloseable {
     }
     int[] reached = reachedPairs.toIntArray();
     long[] demands = KeyGroups.selectLongs(table.demands(), KeyGroups.selectInts(rows, reached));
-    cells
-        .createTracer(OPTIONS)
-        .traceRoutes(
-            KeyGroups.selectInts(sources, reached),
-            KeyGroups.selectLongs(targets, reached),
-            (tree, first, last) -> {
-              totals.addRoutes(tree, Arrays.copyOfRange(demands, first, last));
-              checkMemory(tableBytes + totals.estimateMemoryBytes());
-            });
-    return new RoutedRows(end, unreachedRows.toIntArray());
+    int routedCount =
+        cells
+            .createTracer(OPTIONS, taskMemory)
+            .traceRoutes(
+                KeyGroups.selectInts(sources, reached),
+                KeyGroups.selectLongs(targets, reached),
+                (tree, first, last) -> {
+                  totals.addRoutes(tree, Arrays.copyOfRange(demands, first, last));
+                  return memory.tryGrowing(tableBytes + totals.estimateMemoryBytes());
+                });
+    int nextRow = routedCount < reached.length ? start + reached[routedCount] : end;
+    return new RoutedRows(nextRow, end, unreachedRows.toIntArray());
   }
 
   /** Writes the result of {@link #computeFlows}. */
   public void writeTable(OutputStream output) throws IOException {
-    totals.writeTable(cells, format, request.verbatimIds(), request.geometry(), output);
+    totals.writeTable(
+        cells, format, request.verbatimIds(), request.geometry(), maxNameBytes, output);
   }
 
   @Override

@@ -23,7 +23,13 @@ final class FlowTotals {
   /** Covers the growth of the table and the lists, without the words of the flow. */
   private static final int BYTES_PER_ARC = 80;
 
-  private static final int PIECE_ROW_COUNT = 1 << 16;
+  /** A row of a piece, without its text ids. */
+  private static final int BYTES_PER_ROW = 160;
+
+  private static final int MAX_PIECE_ROW_COUNT = 1 << 16;
+
+  /** The text ids of one piece. */
+  private static final int MAX_PIECE_NAME_BYTES = 4 << 20;
 
   private final WeightFormat format;
   private final DistanceLayout arithmetic;
@@ -88,6 +94,7 @@ final class FlowTotals {
       TableFormat tableFormat,
       boolean verbatimIds,
       boolean hasGeometry,
+      int maxNameBytes,
       OutputStream output)
       throws IOException {
     int[] order = IntStream.range(0, edgeIds.size()).toArray();
@@ -106,14 +113,24 @@ final class FlowTotals {
       columns.add(ParquetColumn.forGeometry(true));
     }
     TableJoiner joiner = tableFormat.createJoiner(output);
-    for (int start = 0; start == 0 || start < order.length; start += PIECE_ROW_COUNT) {
-      int[] arcs =
-          Arrays.copyOfRange(order, start, Math.min(order.length, start + PIECE_ROW_COUNT));
+    int pieceRowCount = countPieceRows(maxNameBytes);
+    for (int start = 0; start == 0 || start < order.length; start += pieceRowCount) {
+      int[] arcs = Arrays.copyOfRange(order, start, Math.min(order.length, start + pieceRowCount));
       joiner.appendTable(
           tableFormat.encodeTable(
               columns, format, verbatimIds, rows -> writeRows(rows, cells, arcs, hasGeometry)));
     }
     joiner.finishFile();
+  }
+
+  private static int countPieceRows(int maxNameBytes) {
+    return Math.min(MAX_PIECE_ROW_COUNT, MAX_PIECE_NAME_BYTES / 2 / Math.max(1, maxNameBytes));
+  }
+
+  /** Estimates what {@link #writeTable} holds of a piece: its labels, and its rows twice. */
+  synchronized long estimatePieceBytes(int maxNameBytes) {
+    return Math.min(edgeIds.size(), countPieceRows(maxNameBytes))
+        * (BYTES_PER_ROW + 8L * maxNameBytes);
   }
 
   private long getFlow(int arc) {

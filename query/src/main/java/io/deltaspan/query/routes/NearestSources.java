@@ -55,7 +55,11 @@ public record NearestSources(int count, int[] sourceIndexes, long[] distances) {
       if (unsettled.length == 0) {
         break;
       }
-      long bound = Arrays.stream(nearest.distances).max().orElseThrow();
+      long bound =
+          Arrays.stream(unsettled)
+              .mapToLong(vertex -> nearest.distances[vertex * count])
+              .max()
+              .orElseThrow();
       // The first sources are read alone, to get a bound.
       int batchSize =
           Math.min(
@@ -77,13 +81,16 @@ public record NearestSources(int count, int[] sourceIndexes, long[] distances) {
           (sourceDistances, source) -> nearest.addSource(source, unsettled, sourceDistances));
       start += batch.length;
     }
+    for (int first = 0; first < nearest.distances.length; first += count) {
+      nearest.sortHeap(first);
+    }
     return nearest;
   }
 
   private int[] listUnsettled(long minDistance) {
     IntArrayList unsettled = new IntArrayList(distances.length / count);
     for (int vertex = 0; vertex < distances.length / count; vertex++) {
-      if (distances[(vertex + 1) * count - 1] >= minDistance) {
+      if (distances[vertex * count] >= minDistance) {
         unsettled.add(vertex);
       }
     }
@@ -105,19 +112,44 @@ public record NearestSources(int count, int[] sourceIndexes, long[] distances) {
     }
   }
 
-  private void offerSource(int vertex, int source, long distance) {
-    int last = (vertex + 1) * count - 1;
-    for (int slot = last;
-        slot >= vertex * count
-            && (distance < distances[slot]
-                || (distance == distances[slot] && source < sourceIndexes[slot]));
-        slot--) {
-      if (slot < last) {
-        distances[slot + 1] = distances[slot];
-        sourceIndexes[slot + 1] = sourceIndexes[slot];
-      }
-      distances[slot] = distance;
-      sourceIndexes[slot] = source;
+  /** Until {@link #sortHeap}, a vertex's slots are a binary heap with the farthest source first. */
+  void offerSource(int vertex, int source, long distance) {
+    if (precedesSlot(source, distance, vertex * count)) {
+      replaceRoot(vertex * count, count, source, distance);
     }
+  }
+
+  /** Orders the slots from {@code first} on by rank. */
+  void sortHeap(int first) {
+    for (int size = count - 1; size > 0; size--) {
+      int source = sourceIndexes[first + size];
+      long distance = distances[first + size];
+      sourceIndexes[first + size] = sourceIndexes[first];
+      distances[first + size] = distances[first];
+      replaceRoot(first, size, source, distance);
+    }
+  }
+
+  private void replaceRoot(int first, int size, int source, long distance) {
+    int slot = first;
+    for (int child = first + 1; child < first + size; child = 2 * slot - first + 1) {
+      if (child + 1 < first + size
+          && precedesSlot(sourceIndexes[child], distances[child], child + 1)) {
+        child++;
+      }
+      if (!precedesSlot(source, distance, child)) {
+        break;
+      }
+      sourceIndexes[slot] = sourceIndexes[child];
+      distances[slot] = distances[child];
+      slot = child;
+    }
+    sourceIndexes[slot] = source;
+    distances[slot] = distance;
+  }
+
+  private boolean precedesSlot(int source, long distance, int slot) {
+    return distance < distances[slot]
+        || (distance == distances[slot] && source < sourceIndexes[slot]);
   }
 }

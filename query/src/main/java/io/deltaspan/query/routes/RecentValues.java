@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecentValues<K, V> {
   /** The key, the entry and the headers of a value's arrays. */
-  private static final int ENTRY_BYTES = 512;
+  static final int ENTRY_BYTES = 512;
 
   private record Entry<V>(SoftReference<V> value, long sizeBytes) {}
 

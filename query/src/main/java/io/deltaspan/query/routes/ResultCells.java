@@ -1,11 +1,9 @@
 package io.deltaspan.query.routes;
 
-import io.deltaspan.common.Futures;
 import io.deltaspan.engine.route.ArcList;
 import io.deltaspan.engine.route.RouteCells;
 import io.deltaspan.engine.route.RouteOptions;
 import io.deltaspan.engine.route.RouteTracer;
-import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -18,16 +16,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads vertices in any cells of one result, with one round trip per method. Thread-safe. */
 public final class ResultCells implements RouteCells {
   /** Fewer sources leave most lanes of a sweep empty, and more gain nothing. */
-  private static final int MIN_BLOCK_SOURCE_COUNT = 8;
+  static final int MIN_BLOCK_SOURCE_COUNT = 8;
 
   public static final int MAX_BLOCK_SOURCE_COUNT = 64;
 
-  /** The tight arcs of a block in all cells, which must stay cached until it is traced. */
+  /** The tight arcs of a piece in all cells, which should stay cached until it is traced. */
   private static final long BLOCK_BYTES = 32 << 20;
 
   private final RouteService service;
@@ -52,7 +49,7 @@ public final class ResultCells implements RouteCells {
   public long[] readPairs(int[] sources, long[] addresses, long limit, boolean preparesRoutes) {
     long[] distances =
         readColumns(
-            createHeader(preparesRoutes ? Operation.PREPARE_PAIRS : Operation.READ_PAIRS, 1, null),
+            createHeader(preparesRoutes ? Operation.PREPARE_PAIRS : Operation.READ_PAIRS, 1),
             addresses,
             indexes -> KeyGroups.selectInts(sources, indexes),
             limit)[0];
@@ -65,8 +62,7 @@ public final class ResultCells implements RouteCells {
   /** Returns the {@code count} nearest of the ascending {@code sources} for each vertex. */
   public NearestSources readNearest(int[] sources, long[] addresses, long limit, int count) {
     long[][] columns =
-        readColumns(
-            createHeader(Operation.READ_NEAREST, count, null), addresses, _ -> sources, limit);
+        readColumns(createHeader(Operation.READ_NEAREST, count), addresses, _ -> sources, limit);
     return new NearestSources(
         count, Arrays.stream(columns[0]).mapToInt(source -> (int) source).toArray(), columns[1]);
   }
@@ -84,6 +80,7 @@ public final class ResultCells implements RouteCells {
             Operation.COMPARE,
             1,
             null,
+            Hubs.NONE,
             catalog.createReference(base));
     List<Query> queries =
         IntStream.range(0, result.layout().countCells())
@@ -94,7 +91,7 @@ public final class ResultCells implements RouteCells {
 
   /** Returns the integer id, or the key of the text id, of each vertex. */
   public long[] readIds(long[] addresses) {
-    return readColumns(createHeader(Operation.READ_IDS, 1, null), addresses, _ -> new int[0], 0)[0];
+    return readColumns(createHeader(Operation.READ_IDS, 1), addresses, _ -> new int[0], 0)[0];
   }
 
   /** Returns the id of each vertex as text. */
@@ -107,8 +104,7 @@ public final class ResultCells implements RouteCells {
 
   /** Returns the codes of the longitudes and those of the latitudes. */
   long[][] readCoordinates(long[] addresses) {
-    return readColumns(
-        createHeader(Operation.READ_COORDINATES, 1, null), addresses, _ -> new int[0], 0);
+    return readColumns(createHeader(Operation.READ_COORDINATES, 1), addresses, _ -> new int[0], 0);
   }
 
   /** Returns two columns at most, with the header's count of values for each of the addresses. */
@@ -149,62 +145,81 @@ public final class ResultCells implements RouteCells {
   }
 
   /**
-   * Returns how many sources are swept and traced together, whatever the cluster: a power of two.
+   * Returns how many sources with routes in all cells are swept together, whatever the cluster: a
+   * power of two.
    */
   public static int countBlockSources(SnapshotLayout layout) {
+    return Integer.highestOneBit(
+        Math.clamp(
+            BLOCK_BYTES / estimateSourceBytes(layout),
+            MIN_BLOCK_SOURCE_COUNT,
+            MAX_BLOCK_SOURCE_COUNT));
+  }
+
+  /** Estimates the cached tight arcs of one source in all cells. */
+  private static long estimateSourceBytes(SnapshotLayout layout) {
     long hubNeighborCount = layout.hubCount() == 0 ? 0 : layout.vertexCount() / 8;
     long exposedBytes =
         (layout.boundaryVertexCount() + hubNeighborCount)
             * layout.weightFormat().toDistanceLayout().getWordCount()
             * Long.BYTES;
-    long sourceBytes = 1 + layout.edgeCount() / 4 + exposedBytes;
-    return Integer.highestOneBit(
-        Math.clamp(BLOCK_BYTES / sourceBytes, MIN_BLOCK_SOURCE_COUNT, MAX_BLOCK_SOURCE_COUNT));
+    return 1 + layout.edgeCount() / 4 + exposedBytes;
   }
 
-  /** Returns a tracer that takes the memory of one task of the {@link RouteService}. */
-  public RouteTracer createTracer(RouteOptions options) {
+  /** Returns how many tight arcs, each of a source in a cell, one task may keep in the caches. */
+  long countBlockSweeps() {
     SnapshotLayout layout = result.layout();
-    int sumWordCount =
-        options.listSumLayouts().stream().mapToInt(DistanceLayout::getWordCount).sum();
+    long nodeCount =
+        IntStream.range(0, layout.countCells())
+            .mapToObj(cell -> service.replicaNodes.findFirstReplicaNode(result.getBlobId(cell)))
+            .distinct()
+            .count();
+    long sweepBytes = RecentValues.ENTRY_BYTES + estimateSourceBytes(layout) / layout.countCells();
+    return Math.max(
+        (long) countBlockSources(layout) * layout.countCells(),
+        nodeCount * service.cacheBytes / 2 / service.getExecutor().countThreads() / sweepBytes);
+  }
+
+  public RouteTracer createTracer(RouteOptions options, RouteTracer.Memory memory) {
     return new RouteTracer(
-        layout,
+        result.layout(),
         this,
         options,
         result.requireDistances().getSpec().sourceAddresses(),
-        countBlockSources(layout),
-        service.taskBytes / (RouteTracer.BYTES_PER_ARC + 3L * Long.BYTES * sumWordCount));
+        countBlockSweeps(),
+        memory);
   }
 
   @Override
   public List<long[]> readDistances(List<Query> queries) {
-    return callCells(createHeader(Operation.READ_EXPOSED, 1, null), queries).stream()
+    return callCells(createHeader(Operation.READ_EXPOSED, 1), queries).stream()
         .map(columns -> columns[0])
         .toList();
   }
 
   @Override
-  public List<ArcList> walkBack(List<Query> queries, RouteOptions options, int prefetchCount) {
-    return callCells(createHeader(Operation.WALK_BACK, prefetchCount, options), queries).stream()
+  public List<ArcList> walkBack(List<Walk> walks, Hubs hubs, RouteOptions options) {
+    CellCall.Header header =
+        new CellCall.Header(
+            service.results.createReference(result), Operation.WALK_BACK, 1, options, hubs, null);
+    return callCells(header, walks.stream().map(Walk::toQuery).toList()).stream()
         .map(ArcList::fromColumns)
         .toList();
   }
 
-  private CellCall.Header createHeader(
-      Operation operation, int count, @Nullable RouteOptions options) {
+  private CellCall.Header createHeader(Operation operation, int count) {
     return new CellCall.Header(
-        service.results.createReference(result), operation, count, options, null);
+        service.results.createReference(result), operation, count, null, Hubs.NONE, null);
   }
 
   private List<long[][]> callCells(CellCall.Header header, List<Query> queries) {
-    return Futures.awaitResult(
-        read.scatterRequests(
-            service.cellCalls,
-            queries.stream()
-                .map(
-                    query ->
-                        new ScatterGather.Request<>(
-                            result.getBlobId(query.cellIndex()), new CellCall(header, query)))
-                .toList()));
+    return read.gatherResponses(
+        service.cellCalls,
+        queries.stream()
+            .map(
+                query ->
+                    new ScatterGather.Request<>(
+                        result.getBlobId(query.cellIndex()), new CellCall(header, query)))
+            .toList());
   }
 }

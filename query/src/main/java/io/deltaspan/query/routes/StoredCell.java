@@ -64,7 +64,8 @@ final class StoredCell implements CellWalker.Distances {
     return result.layout().cellVertexCounts()[cellIndex] * arithmetic.getWordCount();
   }
 
-  private int getBatchLimit() {
+  @Override
+  public int getBatchLimit() {
     return Math.min(Long.SIZE, DistanceResult.getBatchLimit(countWords()));
   }
 
@@ -87,7 +88,7 @@ final class StoredCell implements CellWalker.Distances {
     return tightArcs;
   }
 
-  /** Returns a sweep of each of the ascending {@code sources} that includes its vertices. */
+  /** Returns a sweep of each source of an ascending batch that includes its vertices. */
   private Int2ObjectMap<Swept> loadSweeps(int[] sources, IntFunction<int[]> verticesOfSource) {
     Int2ObjectMap<Swept> sweeps = new Int2ObjectOpenHashMap<>();
     IntArrayList missing = new IntArrayList();
@@ -99,11 +100,11 @@ final class StoredCell implements CellWalker.Distances {
         missing.add(source);
       }
     }
-    for (int start = 0; start < missing.size(); start += getBatchLimit()) {
+    if (!missing.isEmpty()) {
       IncomingArcs arcs = IncomingArcs.load(result.layout(), result.cells(), cellIndex);
       distances.readRows(
           cellIndex,
-          missing.subList(start, Math.min(missing.size(), start + getBatchLimit())).toIntArray(),
+          missing.toIntArray(),
           (rows, laneSources) -> {
             TightArcs[] lanes = TightArcs.compute(arcs, arithmetic, rows);
             for (int lane = 0; lane < lanes.length; lane++) {
@@ -153,13 +154,17 @@ final class StoredCell implements CellWalker.Distances {
         Arrays.stream(bySource.listKeys())
             .filter(source -> getMinimum(source) <= query.values()[0])
             .toArray();
-    Int2ObjectMap<Swept> sweeps = loadSweeps(sources, verticesOfSource);
     long[] pairDistances = DistanceLayout.FIXED_POINT.createDistances(query.sources().length);
-    for (int source : sources) {
-      Swept swept = sweeps.get(source);
-      int index = findRange(swept.vertices(), verticesOfSource.apply(source));
-      for (int pair : bySource.listIndexes(source)) {
-        pairDistances[pair] = swept.distances()[index++];
+    for (int start = 0; start < sources.length; start += getBatchLimit()) {
+      int[] batch =
+          Arrays.copyOfRange(sources, start, Math.min(sources.length, start + getBatchLimit()));
+      Int2ObjectMap<Swept> sweeps = loadSweeps(batch, verticesOfSource);
+      for (int source : batch) {
+        Swept swept = sweeps.get(source);
+        int index = findRange(swept.vertices(), verticesOfSource.apply(source));
+        for (int pair : bySource.listIndexes(source)) {
+          pairDistances[pair] = swept.distances()[index++];
+        }
       }
     }
     return pairDistances;

@@ -46,7 +46,7 @@ public record ExportPlanner(
   }
 
   ExportPlan planExport(ResultCatalog.Result result, ExportRequest listedRequest) {
-    ListedIds ids = new ListedIds(resolver, result, listedRequest);
+    ListedIds ids = new ListedIds(results, resolver, result, listedRequest);
     ExportRequest request = ids.getRequest();
     if (ExportSelection.needsPairBlocks(result, request)) {
       return getPairExporter().planExport(result, ids);

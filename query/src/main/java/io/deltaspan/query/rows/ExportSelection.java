@@ -6,6 +6,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.query.UserValues;
+import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.routes.VertexLabels;
 import io.deltaspan.tables.CsvIdNote;
@@ -65,21 +66,47 @@ public record ExportSelection(
         result.distances() != null || request.needsDistances()
             ? result.requireDistances().findSourceIndexes(request.sources())
             : new int[0];
-    long maxDistance =
-        request.maxDistance() == null
-            ? NO_LIMIT
-            : UserValues.parseDistance(
-                "max_distance", request.maxDistance(), result.layout().weightFormat());
+
     return new ExportSelection(
         result,
         format,
         verbatimIds,
         sourceIndexes,
-        maxDistance,
+        parseLimit(result, request),
         nearest,
         Boolean.TRUE.equals(request.omitUnreached()),
         hasGeometry,
         result.weightLength().boundBytes(format));
+  }
+
+  private static long parseLimit(ResultCatalog.Result result, ExportRequest request) {
+    return request.maxDistance() == null
+        ? NO_LIMIT
+        : UserValues.parseDistance(
+            "max_distance", request.maxDistance(), result.layout().weightFormat());
+  }
+
+  /** Returns this selection for {@code base}, with those of the selected sources that it has. */
+  ExportSelection applyToBase(ResultCatalog.Result base, ExportRequest request) {
+    DistanceResult distances = base.requireDistances();
+    List<String> sources = request.sources();
+    return new ExportSelection(
+        base,
+        format,
+        verbatimIds,
+        sources == null
+            ? distances.findSourceIndexes(null)
+            : sources.stream()
+                .mapToInt(distances::findSourceIndex)
+                .filter(index -> index >= 0)
+                .sorted()
+                .distinct()
+                .toArray(),
+        parseLimit(base, request),
+        nearest,
+        omitsUnreached,
+        false,
+        base.weightLength().boundBytes(format));
   }
 
   /** Also checks the cells and vertices of {@code split}, which a client has sent. */

@@ -4,7 +4,6 @@ import static io.deltaspan.query.rows.ExportSelection.requireValid;
 
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.format.snapshot.VertexAddress;
-import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;
 import io.deltaspan.query.routes.KeyGroups;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the targets or the pairs of one export. Unknown ids are an error, or else a note. */
 final class ListedIds {
@@ -33,25 +33,42 @@ final class ListedIds {
   private final boolean skipsUnknownIds;
   private final List<String> notes = new ArrayList<>();
 
-  ListedIds(VertexResolver resolver, ResultCatalog.Result result, ExportRequest request) {
+  /** The job that must have each source too. */
+  private final ResultCatalog.@Nullable Result base;
+
+  ListedIds(
+      ResultCatalog results,
+      VertexResolver resolver,
+      ResultCatalog.Result result,
+      ExportRequest request) {
     this.resolver = resolver;
     this.result = result;
     skipsUnknownIds = Boolean.TRUE.equals(request.skipUnknownIds());
+    base =
+        skipsUnknownIds && request.base() != null && !Boolean.TRUE.equals(request.nearest())
+            ? results.openResult(request.base())
+            : null;
     this.request = skipsUnknownIds ? dropUnknownSources(request) : request;
   }
 
   /** Keeps the sources if none is known, so that they are refused. */
   private ExportRequest dropUnknownSources(ExportRequest original) {
     List<String> sources = Objects.requireNonNullElse(original.sources(), List.of());
-    List<String> known =
-        sources.stream().filter(id -> result.requireDistances().findSourceIndex(id) >= 0).toList();
+    List<String> known = sources.stream().filter(id -> findSourceIndex(id) >= 0).toList();
     if (known.isEmpty() || known.size() == sources.size()) {
       return original;
     }
     notes.add(
-        "skipped %d listed source(s) that the job does not have"
-            .formatted(sources.size() - known.size()));
+        "skipped %d listed source(s) that the job%s does not have"
+            .formatted(sources.size() - known.size(), base == null ? "" : " or its base"));
     return original.withChanges(export -> export.sources = known);
+  }
+
+  /** Returns the index of a source among the job's, or -1 if it is unknown. */
+  private int findSourceIndex(String id) {
+    return base != null && base.requireDistances().findSourceIndex(id) < 0
+        ? -1
+        : result.requireDistances().findSourceIndex(id);
   }
 
   /** Returns the request without the sources that are skipped. */
@@ -86,13 +103,14 @@ final class ListedIds {
             && pairs.vertices() != null
             && pairs.sources().size() == pairs.vertices().size(),
         "pairs needs the lists sources and vertices, of equal length");
-    DistanceResult distances = result.requireDistances();
-    long[] sources = pairs.sources().stream().mapToLong(distances::findSourceIndex).toArray();
+
+    long[] sources = pairs.sources().stream().mapToLong(this::findSourceIndex).toArray();
     int[] unknown = IntStream.range(0, sources.length).filter(pair -> sources[pair] < 0).toArray();
     if (unknown.length > 0) {
-      String cause =
-          "source %s is not a source of job %s"
-              .formatted(pairs.sources().get(unknown[0]), result.job().jobId());
+      String id = pairs.sources().get(unknown[0]);
+      ResultCatalog.Result lacking =
+          base != null && result.requireDistances().findSourceIndex(id) >= 0 ? base : result;
+      String cause = "source %s is not a source of job %s".formatted(id, lacking.job().jobId());
       requireValid(skipsUnknownIds, cause + "; pass --skip-unknown-ids to skip such pairs");
       notes.add("skipped %d pair(s) with an unknown source; %s".formatted(unknown.length, cause));
     }

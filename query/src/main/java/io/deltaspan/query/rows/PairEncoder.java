@@ -9,8 +9,8 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.route.RouteOptions;
 import io.deltaspan.engine.route.RouteTree;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.EdgeAttribute;
 import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.query.routes.RouteExecutor;
 import io.deltaspan.query.routes.VertexLabels;
 import io.deltaspan.tables.RowWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -18,9 +18,6 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -57,14 +54,16 @@ final class PairEncoder {
   private final RunningSum distanceSum;
   private final RunningSum[] attributeSums;
   private final int maxRowCount;
-  private int routeRowCount;
+  private final int nominalRowCount;
+  private long routeRowCount;
 
   /** Traces the routes, and fetches the ids. */
-  PairEncoder(PairTable table) {
+  PairEncoder(PairTable table, RouteExecutor.TaskMemory memory) {
     this.table = table;
     selection = table.selection;
     result = selection.getResult();
     maxRowCount = selection.getMaxRowCount();
+    nominalRowCount = selection.getNominalRowCount();
     long[] sourceAddresses = result.requireDistances().getSpec().sourceAddresses();
     sourceKeys = new int[table.sources.length];
     vertexKeys = new int[sourceKeys.length];
@@ -87,12 +86,32 @@ final class PairEncoder {
             .toArray(RunningSum[]::new);
     RouteOptions options = selection.findRouteOptions();
     if (options != null) {
-      table.traceRoutes(options, selection.hasRoutes() ? this::addRoutes : this::addLastSteps);
+      table.traceRoutes(
+          options,
+          memory,
+          selection.hasRoutes()
+              ? (tree, slots) -> addRoutes(tree, slots, memory)
+              : this::addLastSteps);
     }
     labels.fetchLabels(table.cells, selection.filters().hasGeometry());
   }
 
-  private void addRoutes(RouteTree tree, int[] slots) {
+  private void addRoutes(RouteTree tree, int[] slots, RouteExecutor.TaskMemory memory) {
+    int[] edgeCounts = new int[tree.getNodeCount()];
+    for (int node : tree.getOrder()) {
+      edgeCounts[node] = edgeCounts[tree.getParent(node)] + 1;
+    }
+    for (int target = 0; target < slots.length; target++) {
+      routeRowCount += edgeCounts[tree.getTargetNode(target)];
+    }
+    // A client may have made up the cuts of a piece. Only a single pair cannot be cut.
+    ExportSelection.requireValid(
+        table.sources.length == table.slotsPerPair || routeRowCount <= nominalRowCount,
+        "the piece is larger than those of the plan");
+    if (routeRowCount > maxRowCount) {
+      selection.checkPieceRows(routeRowCount, memory.getCapacityBytes());
+      var _ = memory.expandReservation();
+    }
     int[] stepOfNode = new int[tree.getNodeCount()];
     stepOfNode[RouteTree.ROOT] = NO_STEP;
     for (int node : tree.getOrder()) {
@@ -106,14 +125,6 @@ final class PairEncoder {
     for (int target = 0; target < slots.length; target++) {
       lastSteps[slots[target]] = stepOfNode[tree.getTargetNode(target)];
     }
-    checkRowCount(weights.size());
-  }
-
-  /** A client may have made up the cuts of a piece. Only a single pair cannot be cut. */
-  private void checkRowCount(int rowCount) {
-    ExportSelection.requireValid(
-        table.sources.length == table.slotsPerPair || rowCount <= maxRowCount,
-        "the piece is larger than those of the plan");
   }
 
   private void addLastSteps(RouteTree tree, int[] slots) {
@@ -147,26 +158,6 @@ final class PairEncoder {
             result.layout().weightFormat(),
             filters.verbatimIds(),
             this::writeRows);
-  }
-
-  /** See {@link PairExporter#readSums}; the table has one pair. */
-  List<Map<String, String>> listSums() {
-    if (!table.isReached(0)) {
-      return List.of();
-    }
-    IntArrayList steps = selection.hasRoutes() ? startRoute(0) : IntArrayList.of(lastSteps[0]);
-    return steps
-        .intStream()
-        .mapToObj(
-            step -> {
-              Map<String, String> sumsByName = new LinkedHashMap<>();
-              for (int sum = 0; sum < values.length; sum++) {
-                EdgeAttribute attribute = selection.attributes().get(sum);
-                sumsByName.put(attribute.name(), attribute.format().format(advanceSum(sum, step)));
-              }
-              return sumsByName;
-            })
-        .toList();
   }
 
   /** Returns the steps of a route in the direction of travel, and starts its sums. */
@@ -245,8 +236,7 @@ final class PairEncoder {
 
   private void writeRoute(RowWriter rows, int slot) {
     IntArrayList route = startRoute(slot);
-    routeRowCount += route.size();
-    checkRowCount(routeRowCount);
+
     boolean isInbound = result.isInbound();
     int start = isInbound ? vertexKeys[slot] : sourceKeys[slot];
     for (int sequence = 1; sequence <= route.size(); sequence++) {

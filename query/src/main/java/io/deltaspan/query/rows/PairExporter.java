@@ -10,12 +10,15 @@ import io.deltaspan.common.Futures;
 import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.engine.route.RouteOptions;
+import io.deltaspan.engine.route.RouteTracer;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.query.artifact.CatalogLocator;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;
 import io.deltaspan.query.routes.KeyGroups;
 import io.deltaspan.query.routes.ResultCells;
+import io.deltaspan.query.routes.RouteExecutor;
 import io.deltaspan.query.routes.RouteService;
 import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.TableFormat;
@@ -24,12 +27,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,6 +62,9 @@ public record PairExporter(
   /** The plan counts the edges of every route, without a response to its client. */
   private static final int MAX_ROUTE_COUNT = 20_000_000;
 
+  /** The sources that a plan lists for single cells. It is a response, or an entry of the log. */
+  private static final int MAX_LISTED_SOURCE_COUNT = 1 << 20;
+
   /** One block of a sweep. */
   private static final int COMPARED_SOURCE_COUNT = 64;
 
@@ -63,8 +74,15 @@ public record PairExporter(
 
   private record CellBlock(int cell, PairBlock block) {}
 
-  /** The cuts of one piece of {@code blocks[blockIndex]} by its rows, with its end. */
-  private record RouteCuts(int blockIndex, LongArrayList ends) {}
+  /** The piece with {@code index} of the block with {@code blockIndex}. */
+  private record PieceKey(int blockIndex, int index) {}
+
+  /**
+   * Identifies the pieces of one download, which are separate requests.
+   *
+   * @param sizeClass tells a small export from a large one with the same options
+   */
+  private record DownloadKey(String jobId, ExportRequest export, int sizeClass) {}
 
   ExportPlan planExport(ResultCatalog.Result result, ListedIds ids) {
     ExportRequest request = ids.getRequest();
@@ -72,7 +90,7 @@ public record PairExporter(
     List<String> targets = request.targets();
     checkBase(request);
     PairSelection selection =
-        PairSelection.parse(results, result, request, pairs != null || targets != null);
+        PairSelection.parse(results, resolver, result, request, pairs != null || targets != null);
     List<String> notes = new ArrayList<>();
     compareSnapshots(selection, notes);
     List<CellBlock> blocks;
@@ -82,7 +100,10 @@ public record PairExporter(
           "pairs exclude targets, --nearest and --nearest-count");
       blocks = cutPairs(selection, ids.resolvePairs(pairs, selection.filters().sourceIndexes()));
     } else {
-      blocks = targets == null ? cutCells(selection) : cutTargets(selection, ids.resolveTargets());
+      blocks =
+          targets == null
+              ? cutCells(selection)
+              : cutTargets(selection, ids.resolveTargets(), targets.size());
     }
     notes.addAll(ids.getNotes());
     ExportSelection base = selection.base();
@@ -112,6 +133,29 @@ public record PairExporter(
             .max()
             .orElseThrow(),
         notes);
+  }
+
+  /** See {@link RowSource#listCutParameters}. Most exports have none, like those of 0.3.0. */
+  List<Object> listCutParameters(ResultCatalog.Result result, ExportRequest listedRequest) {
+    ExportRequest request = new ListedIds(results, resolver, result, listedRequest).getRequest();
+    List<String> targets = request.targets();
+    PairSelection selection =
+        PairSelection.parse(
+            results, resolver, result, request, request.pairs() != null || targets != null);
+    List<Object> parameters = new ArrayList<>();
+    if (selection.hasLongRows()) {
+      parameters.add("row_bytes=" + selection.estimateRowBytes());
+    }
+    if (targets != null
+        && countPieceSources(selection, targets.size()) > countBlockSources(selection)) {
+      parameters.add("piece_sources=" + countPieceSources(selection, targets.size()));
+    }
+    long cellSourceCount =
+        (long) selection.filters().sourceIndexes().length * result.layout().countCells();
+    if (!selection.listsVertices() && cellSourceCount > MAX_LISTED_SOURCE_COUNT) {
+      parameters.add("listed_sources=" + MAX_LISTED_SOURCE_COUNT);
+    }
+    return parameters;
   }
 
   /** Checks with the leader that the base job, if there is one, still exists. */
@@ -177,11 +221,13 @@ public record PairExporter(
     return blocks;
   }
 
-  private static List<CellBlock> cutTargets(PairSelection selection, long[] targets) {
+  private static List<CellBlock> cutTargets(
+      PairSelection selection, long[] targets, int listedCount) {
+    int sourceCount = countPieceSources(selection, listedCount);
     // Routes share their work by source, and other rows the sweeps of a cell.
     int tableSize =
         selection.findRouteOptions() == null
-            ? Math.ceilDiv(selection.getMaxPairCount(), ResultCells.MAX_BLOCK_SOURCE_COUNT)
+            ? Math.ceilDiv(selection.getNominalPairCount(), ResultCells.MAX_BLOCK_SOURCE_COUNT)
             : MAX_BLOCK_TARGET_COUNT;
     int size = selection.nearestCount() > 0 ? MAX_BLOCK_PAIR_COUNT : tableSize;
     List<CellBlock> blocks = new ArrayList<>();
@@ -199,7 +245,11 @@ public record PairExporter(
           new CellBlock(
               VertexAddress.getCellIndex(addresses[0]),
               new PairBlock(
-                  null, addresses, false, countPiecePairs(selection, addresses.length), null)));
+                  null,
+                  addresses,
+                  false,
+                  countPiecePairs(selection, sourceCount, addresses.length),
+                  null)));
     }
     return blocks;
   }
@@ -215,12 +265,18 @@ public record PairExporter(
             : selection.nearestCount() > 0
                 ? _ -> filters.sourceIndexes()
                 : findChangedSources(selection, base);
+    long listedCount = 0;
     for (int cell = 0; cell < vertexCounts.length; cell++) {
       int[] sources = sourcesOfCell.apply(cell);
       if (sources.length > 0 && vertexCounts[cell] > 0) {
+        // The other sources have no rows in the cell, so a list only saves time.
         boolean hasAllSources =
-            selection.nearestCount() > 0 || sources.length == filters.sourceIndexes().length;
-        int pairCount = countPiecePairs(selection, vertexCounts[cell]);
+            selection.nearestCount() > 0
+                || sources.length == filters.sourceIndexes().length
+                || listedCount + sources.length > MAX_LISTED_SOURCE_COUNT;
+        listedCount += hasAllSources ? 0 : sources.length;
+        int pairCount =
+            countPiecePairs(selection, countBlockSources(selection), vertexCounts[cell]);
         blocks.add(
             new CellBlock(
                 cell, new PairBlock(hasAllSources ? null : sources, null, false, pairCount, null)));
@@ -235,21 +291,23 @@ public record PairExporter(
     requireBaseSources(selection, base, Arrays.stream(sources));
     int[] baseSources = KeyGroups.selectInts(selection.mapSourcesToBase(), sources);
     ResultCells cells = routes.openCells(selection.getResult());
-    List<List<long[]>> blocks = new ArrayList<>();
+    List<BitSet> changedOfCell =
+        Stream.generate(BitSet::new).limit(selection.getResult().layout().countCells()).toList();
     for (int start = 0; start < sources.length; start += COMPARED_SOURCE_COUNT) {
       int end = Math.min(sources.length, start + COMPARED_SOURCE_COUNT);
-      blocks.add(
+      List<long[]> changed =
           cells.findChangedSources(
               base.result(),
               Arrays.copyOfRange(sources, start, end),
               Arrays.copyOfRange(baseSources, start, end),
-              selection.filters().maxDistance()));
+              selection.filters().maxDistance());
+      for (int cell = 0; cell < changed.size(); cell++) {
+        for (long source : changed.get(cell)) {
+          changedOfCell.get(cell).set((int) source);
+        }
+      }
     }
-    return cell ->
-        blocks.stream()
-            .flatMapToLong(block -> Arrays.stream(block.get(cell)))
-            .mapToInt(source -> (int) source)
-            .toArray();
+    return cell -> changedOfCell.get(cell).stream().toArray();
   }
 
   private static void requireBaseSources(
@@ -267,43 +325,52 @@ public record PairExporter(
         : ResultCells.countBlockSources(selection.getResult().layout());
   }
 
+  /** The routes to few targets use few cells, so that more sources can share their rounds. */
+  private static int countPieceSources(PairSelection selection, int targetCount) {
+    int sourceCount = countBlockSources(selection);
+    if (selection.findRouteOptions() == null || selection.nearestCount() > 0) {
+      return sourceCount;
+    }
+    SnapshotLayout layout = selection.getResult().layout();
+    long sweepCount = RouteTracer.estimateSweepCount(layout, Math.max(1, targetCount));
+    return sourceCount * Integer.highestOneBit((int) (layout.countCells() / sweepCount));
+  }
+
   /** A piece has whole sources if it can: a power of two of them, which fills a sweep's lanes. */
-  private static int countPiecePairs(PairSelection selection, int vertexCount) {
+  private static int countPiecePairs(PairSelection selection, int maxSourceCount, int vertexCount) {
     int maxPairCount = selection.getMaxPairCount();
-    int sourceCount =
-        Math.min(countBlockSources(selection), Integer.highestOneBit(maxPairCount / vertexCount));
+    int sourceCount = Math.min(maxSourceCount, Integer.highestOneBit(maxPairCount / vertexCount));
     return sourceCount == 0 ? maxPairCount : sourceCount * vertexCount;
   }
 
   /** Counts the edges of all routes, and cuts the pieces again by their rows. */
   private List<CellBlock> cutRoutes(PairSelection selection, List<CellBlock> blocks) {
+    long pairCount =
+        blocks.stream().mapToLong(block -> selection.countPairs(block.cell(), block.block())).sum();
+    if (selection.countSlots(pairCount) > MAX_ROUTE_COUNT) {
+      // The distances alone tell whether too many of the pairs have a route.
+      AtomicLong routeCount = new AtomicLong();
+      visitPieces(
+          selection,
+          blocks,
+          (table, _) -> routeCount.addAndGet(table.rows.length),
+          (_, count) ->
+              requireValid(
+                  count <= MAX_ROUTE_COUNT,
+                  "an export has at most %d routes; select fewer pairs, or export their --predecessors"
+                      .formatted(MAX_ROUTE_COUNT)));
+    }
     List<LongArrayList> cuts =
         Stream.generate(() -> LongArrayList.of(0)).limit(blocks.size()).toList();
-    AtomicLong routeCount = new AtomicLong();
-    Stream<int[]> pieces =
-        IntStream.range(0, blocks.size())
-            .boxed()
-            .flatMap(
-                index ->
-                    IntStream.range(
-                            0,
-                            selection.countPieces(
-                                blocks.get(index).cell(), blocks.get(index).block()))
-                        .mapToObj(piece -> new int[] {index, piece}));
-    try {
-      OrderedWindow.runTasks(
-          pieces.iterator(),
-          routes::countThreads,
-          piece ->
-              routes.submitTask(
-                  () ->
-                      new RouteCuts(
-                          piece[0],
-                          cutPiece(selection, blocks.get(piece[0]), piece[1], routeCount))),
-          piece -> cuts.get(piece.blockIndex()).addAll(piece.ends()));
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
-    }
+    visitPieces(
+        selection,
+        blocks,
+        PairExporter::cutPiece,
+        (piece, ends) -> {
+          LongArrayList blockCuts = cuts.get(piece.blockIndex());
+          long start = blockCuts.topLong();
+          ends.forEach(end -> blockCuts.add(start + end));
+        });
     return IntStream.range(0, blocks.size())
         .mapToObj(
             index ->
@@ -313,49 +380,92 @@ public record PairExporter(
         .toList();
   }
 
-  private LongArrayList cutPiece(
-      PairSelection selection, CellBlock block, int index, AtomicLong routeCount) {
-    PairTable table = readPiece(selection, block.cell(), block.block(), index);
-    requireValid(
-        routeCount.addAndGet(table.rows.length) <= MAX_ROUTE_COUNT,
-        "an export has at most %d routes; select fewer pairs, or export their --predecessors"
-            .formatted(MAX_ROUTE_COUNT));
+  /** Runs {@code reader} on each piece, and passes the results to {@code consumer} in order. */
+  private <T> void visitPieces(
+      PairSelection selection,
+      List<CellBlock> blocks,
+      BiFunction<PairTable, RouteExecutor.TaskMemory, T> reader,
+      BiConsumer<PieceKey, T> consumer) {
+    Iterator<PieceKey> pieces =
+        IntStream.range(0, blocks.size())
+            .boxed()
+            .flatMap(
+                blockIndex ->
+                    IntStream.range(
+                            0,
+                            selection.countPieces(
+                                blocks.get(blockIndex).cell(), blocks.get(blockIndex).block()))
+                        .mapToObj(index -> new PieceKey(blockIndex, index)))
+            .iterator();
+    Object requestKey = new Object();
+    Function<PieceKey, Future<Map.Entry<PieceKey, T>>> starter =
+        piece -> {
+          CellBlock block = blocks.get(piece.blockIndex());
+          return routes
+              .getExecutor()
+              .submitTask(
+                  requestKey,
+                  selection.estimateTableBytes(countPairs(selection, block, piece.index())),
+                  memory ->
+                      Map.entry(
+                          piece, reader.apply(readPiece(selection, block, piece.index()), memory)));
+        };
+    try {
+      OrderedWindow.runTasks(
+          pieces,
+          routes.getExecutor()::countThreads,
+          starter,
+          read -> consumer.accept(read.getKey(), read.getValue()));
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+  }
+
+  /** Returns the end of each part of {@code table}, as a number of its pairs. */
+  private static LongArrayList cutPiece(PairTable table, RouteExecutor.TaskMemory memory) {
     long[] rowCounts = new long[table.sources.length / table.slotsPerPair];
     Arrays.stream(table.rows)
         .filter(slot -> !table.isReached(slot))
         .forEach(slot -> rowCounts[slot / table.slotsPerPair]++);
     table.traceRoutes(
         EDGE_COUNTS,
+        memory,
         (tree, slots) -> {
           long[] edgeCounts = tree.computeSums(0);
           for (int target = 0; target < slots.length; target++) {
             rowCounts[slots[target] / table.slotsPerPair] += edgeCounts[tree.getTargetNode(target)];
           }
         });
-    long start = selection.findCut(block.cell(), block.block(), index);
-    int maxRowCount = selection.getMaxRowCount();
+    table.selection.checkPieceRows(
+        Arrays.stream(rowCounts).max().orElse(0), memory.getCapacityBytes());
+    int maxRowCount = table.selection.getMaxRowCount();
     LongArrayList ends = new LongArrayList();
     long rowCount = 0;
     for (int pair = 0; pair < rowCounts.length; pair++) {
       if (pair > 0 && rowCount + rowCounts[pair] > maxRowCount) {
-        ends.add(start + pair);
+        ends.add(pair);
         rowCount = 0;
       }
       rowCount += rowCounts[pair];
     }
-    ends.add(start + rowCounts.length);
+    ends.add(rowCounts.length);
     return ends;
   }
 
-  private PairTable readPiece(PairSelection selection, int cell, PairBlock block, int index) {
+  private static long countPairs(PairSelection selection, CellBlock block, int index) {
+    return selection.findCut(block.cell(), block.block(), index + 1)
+        - selection.findCut(block.cell(), block.block(), index);
+  }
+
+  private PairTable readPiece(PairSelection selection, CellBlock block, int index) {
     return new PairTable(
         routes,
         resolver,
         selection,
-        cell,
-        block,
-        selection.findCut(cell, block, index),
-        selection.findCut(cell, block, index + 1));
+        block.cell(),
+        block.block(),
+        selection.findCut(block.cell(), block.block(), index),
+        selection.findCut(block.cell(), block.block(), index + 1));
   }
 
   /** Any node can assemble a piece; those that store its cells save some transfers. */
@@ -386,7 +496,7 @@ public record PairExporter(
   /** Validates {@code split}, and estimates its encoded size. */
   long estimateSplitBytes(ResultCatalog.Result result, ExportPiece split) {
     return estimatePieceBytes(
-        PairSelection.parseSplit(results, result, split),
+        PairSelection.parseSplit(results, resolver, result, split),
         split.cell(),
         Objects.requireNonNull(split.block()));
   }
@@ -394,54 +504,26 @@ public record PairExporter(
   /** Returns a valid split as a whole file. */
   byte[] fetchSplit(String jobId, ExportPiece split) {
     checkBase(split.export());
-    return results.readResult(jobId, result -> awaitTask(submitSplit(result, split)).getFirst());
-  }
-
-  private static <T> T awaitTask(Future<T> task) {
-    try {
-      return Futures.awaitResult(task);
-    } finally {
-      task.cancel(true);
-    }
-  }
-
-  /**
-   * Returns the sums of {@code attributeNames} by name: at the end of each edge of a route if
-   * {@code listsEdges}, and otherwise at the end of the route alone. An unreachable pair has none.
-   */
-  public List<Map<String, String>> readSums(
-      String jobId, String source, String vertex, List<String> attributeNames, boolean listsEdges) {
-    ExportRequest request =
-        ExportRequest.create(
-            export -> {
-              export.sum = attributeNames;
-              export.routes = listsEdges;
-            });
     return results.readResult(
-        jobId,
-        result -> {
-          PairSelection selection = PairSelection.parse(results, result, request, true);
-          PairBlock block =
-              new PairBlock(
-                  result.requireDistances().findSourceIndexes(List.of(source)),
-                  resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex)),
-                  true,
-                  1,
-                  null);
-          return awaitTask(
-              routes.submitTask(
-                  () -> new PairEncoder(readPiece(selection, 0, block, 0)).listSums()));
-        });
+        jobId, result -> Futures.awaitOrCancel(submitSplit(result, split)).getFirst());
   }
 
   /** Starts to encode {@code split} as a whole file. */
   Future<List<byte[]>> submitSplit(ResultCatalog.Result result, ExportPiece split) {
-    PairSelection selection = PairSelection.parseSplit(results, result, split);
-    PairBlock block = Objects.requireNonNull(split.block());
-    return routes.submitTask(
-        () ->
-            List.of(
-                new PairEncoder(readPiece(selection, split.cell(), block, split.index()))
-                    .encodeTable()));
+    PairSelection selection = PairSelection.parseSplit(results, resolver, result, split);
+    CellBlock block = new CellBlock(split.cell(), Objects.requireNonNull(split.block()));
+    long rowCount = selection.countRows(countPairs(selection, block, split.index()));
+    int sizeClass = Long.numberOfLeadingZeros(selection.countPairs(block.cell(), block.block()));
+    return routes
+        .getExecutor()
+        .submitTask(
+            new DownloadKey(result.job().jobId(), split.export(), sizeClass),
+            selection.estimateEncoderBytes(rowCount),
+            memory -> {
+              selection.checkPieceRows(rowCount, memory.getCapacityBytes());
+              return List.of(
+                  new PairEncoder(readPiece(selection, block, split.index()), memory)
+                      .encodeTable());
+            });
   }
 }

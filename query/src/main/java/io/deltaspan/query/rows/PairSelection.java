@@ -5,6 +5,8 @@ import static io.deltaspan.query.rows.ExportSelection.requireValid;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.PairBlock;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.route.RouteOptions;
 import io.deltaspan.engine.route.RouteOptions.Detail;
 import io.deltaspan.format.WeightFormat;
@@ -14,6 +16,7 @@ import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.query.result.VertexResolver;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.parquet.ParquetColumn;
 import java.util.ArrayList;
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param base the same filters on the job that the rows are compared with
  * @param nearestCount 0 unless each vertex gets only its nearest sources
  * @param listsVertices whether the request has targets or pairs
+ * @param maxNameBytes the length of the longest text id that a row may have
  */
 record PairSelection(
     ExportSelection filters,
@@ -37,17 +41,22 @@ record PairSelection(
     boolean hasRoutes,
     boolean hasPredecessors,
     List<EdgeAttribute> attributes,
-    boolean listsVertices) {
+    boolean listsVertices,
+    int maxNameBytes) {
   private static final int MAX_PIECE_ROW_COUNT = 1 << 18;
 
-  /** The text ids on a route are not known before it is traced. */
+  /** Shorter text ids give the same pieces. */
   private static final int MIN_NAME_BYTES = 32;
 
   /** The length of an integer id or a weight as text, on average. */
   private static final int NUMBER_BYTES = 12;
 
+  /** A slot of a {@link PairTable} or a step of a route, with its labels and its calls. */
+  private static final int BYTES_PER_SLOT = 96;
+
   static PairSelection parse(
       ResultCatalog results,
+      VertexResolver resolver,
       ResultCatalog.Result result,
       ExportRequest request,
       boolean listsVertices) {
@@ -64,27 +73,35 @@ record PairSelection(
     List<String> sumNames = Objects.requireNonNullElse(request.sum(), List.of());
     SnapshotColumns columns =
         sumNames.isEmpty() ? SnapshotColumns.NONE : LoadDetail.decode(result.snapshot()).columns();
-    return new PairSelection(
-        filters,
+    ExportSelection base =
         request.base() == null
             ? null
-            : ExportSelection.parse(results.loadResult(request.base()), request),
+            : filters.applyToBase(results.loadResult(request.base()), request);
+    return new PairSelection(
+        filters,
+        base,
         count != null ? Math.min(count, sourceCount) : filters.nearest() ? 1 : 0,
         count != null,
         hasRoutes,
         hasPredecessors,
         sumNames.stream().map(columns::getAttribute).distinct().toList(),
-        listsVertices);
+        listsVertices,
+        Math.max(
+            resolver.findMaxNameBytes(result.snapshot()),
+            base == null ? 0 : base.findMaxSourceBytes()));
   }
 
   /** Also checks the block of {@code split}, which a client has sent. */
   static PairSelection parseSplit(
-      ResultCatalog results, ResultCatalog.Result result, ExportPiece split) {
+      ResultCatalog results,
+      VertexResolver resolver,
+      ResultCatalog.Result result,
+      ExportPiece split) {
     requireValid(split.export() != null, "a piece needs the plan's export");
     PairBlock block = split.block();
     requireValid(block != null, "the piece needs the block of the plan's cell");
     long[] addresses = Objects.requireNonNull(block).addresses();
-    PairSelection selection = parse(results, result, split.export(), addresses != null);
+    PairSelection selection = parse(results, resolver, result, split.export(), addresses != null);
     int[] vertexCounts = result.layout().cellVertexCounts();
     int sourceCount = result.requireDistances().getSpec().sourceAddresses().length;
     int[] sources = selection.listSources(block);
@@ -106,7 +123,7 @@ record PairSelection(
         start >= 0
             && start <= end
             && end <= selection.countPairs(split.cell(), block)
-            && end - start <= selection.getMaxPairCount(),
+            && end - start <= selection.getNominalPairCount(),
         "the piece is not one of the plan");
     return selection;
   }
@@ -238,9 +255,36 @@ record PairSelection(
         name, result.layout().weightFormat(), result.requireDistances().getMaxDistance(), nullable);
   }
 
-  /** Estimates the length of a row as text, from the request and the result alone. */
+  /** Estimates the length of a row as text, if no id is longer than those of the sources. */
+  private int estimateNominalRowBytes() {
+    return estimateRowBytes(filters.findMaxSourceBytes());
+  }
+
+  /** Estimates the length of a row as text, with the longest ids and sums that it may have. */
   int estimateRowBytes() {
-    int nameBytes = Math.max(MIN_NAME_BYTES, filters.findMaxSourceBytes());
+    return estimateRowBytes(Math.max(filters.findMaxSourceBytes(), maxNameBytes))
+        + attributes.stream().mapToInt(PairSelection::countExtraDigits).sum();
+  }
+
+  /** A very large or very small double is printed without an exponent. */
+  private static int countExtraDigits(EdgeAttribute attribute) {
+    WeightFormat format = attribute.format();
+    if (!format.float64()) {
+      return 0;
+    }
+    long minValue = Double.doubleToLongBits(format.toDistanceLayout().getUnit());
+    int length =
+        Math.max(
+            format.boundDoubleLength(minValue), format.boundDoubleLength(attribute.maxValue()));
+    return Math.max(0, length - 3 * ExportSelection.MAX_NUMBER_BYTES);
+  }
+
+  boolean hasLongRows() {
+    return estimateRowBytes() > estimateNominalRowBytes();
+  }
+
+  private int estimateRowBytes(int idBytes) {
+    int nameBytes = Math.max(MIN_NAME_BYTES, idBytes);
     return listColumns().stream()
         .mapToInt(
             column ->
@@ -254,17 +298,63 @@ record PairSelection(
         .sum();
   }
 
+  private static int countPieceRows(int rowBytes) {
+    return Math.clamp(SplitPlanner.MAX_SPLIT_BYTES / rowBytes, 1, MAX_PIECE_ROW_COUNT);
+  }
+
   int getMaxRowCount() {
-    return Math.clamp(SplitPlanner.MAX_SPLIT_BYTES / estimateRowBytes(), 1, MAX_PIECE_ROW_COUNT);
+    return countPieceRows(estimateRowBytes());
   }
 
   int getMaxPairCount() {
     return Math.max(1, getMaxRowCount() / Math.max(1, nearestCount));
   }
 
+  /** At least {@link #getMaxRowCount}; a stored plan may have pieces of so many rows. */
+  int getNominalRowCount() {
+    return countPieceRows(estimateNominalRowBytes());
+  }
+
+  /** Sizes the blocks of targets, on which the order of a table's rows depends. */
+  int getNominalPairCount() {
+    return Math.max(1, getNominalRowCount() / Math.max(1, nearestCount));
+  }
+
+  long countSlots(long pairCount) {
+    return pairCount * Math.max(1, nearestCount);
+  }
+
+  /** Estimates the heap of a {@link PairTable}. */
+  long estimateTableBytes(long pairCount) {
+    return BYTES_PER_SLOT * countSlots(pairCount);
+  }
+
+  /** Estimates the heap of a {@link PairEncoder}, without its tracer and its response. */
+  long estimateEncoderBytes(long rowCount) {
+    return rowCount * (BYTES_PER_SLOT + 12L * attributes.size() + estimateRowBytes() * 3L / 2);
+  }
+
+  /**
+   * Refuses a piece above the usual size unless it fits {@code capacityBytes}. A plan has such a
+   * piece only for one pair, whose routes cannot be cut.
+   */
+  void checkPieceRows(long rowCount, long capacityBytes) {
+    long sizeBytes = estimateEncoderBytes(rowCount);
+    if (rowCount > getMaxRowCount() && sizeBytes > capacityBytes) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "the %d rows of a route or piece need %d MiB, but this node has %d MiB for routes; export sums or predecessors, or select fewer columns"
+              .formatted(rowCount, Math.ceilDiv(sizeBytes, 1 << 20), capacityBytes >> 20));
+    }
+  }
+
+  /** Bounds the rows of a piece of {@code pairCount} pairs, unless it is one long route. */
+  long countRows(long pairCount) {
+    return Math.max(hasRoutes ? getMaxRowCount() : 0, countSlots(pairCount));
+  }
+
   /** Estimates the encoded size of a piece of {@code pairCount} pairs. */
   long estimatePieceBytes(long pairCount) {
-    long rowCount = hasRoutes ? getMaxRowCount() : pairCount * Math.max(1, nearestCount);
-    return filters.estimateSplitBytes(rowCount * estimateRowBytes());
+    return filters.estimateSplitBytes(countRows(pairCount) * estimateRowBytes());
   }
 }

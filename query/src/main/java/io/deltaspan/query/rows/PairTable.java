@@ -5,6 +5,7 @@ import static io.deltaspan.query.routes.NearestSources.NO_SOURCE;
 
 import io.deltaspan.api.PairBlock;
 import io.deltaspan.engine.route.RouteOptions;
+import io.deltaspan.engine.route.RouteTracer;
 import io.deltaspan.engine.route.RouteTree;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -197,16 +198,21 @@ final class PairTable {
   }
 
   /** Passes the routes of the reached rows to {@code consumer}, with the slot of each target. */
-  void traceRoutes(RouteOptions options, BiConsumer<RouteTree, int[]> consumer) {
+  void traceRoutes(
+      RouteOptions options, RouteTracer.Memory memory, BiConsumer<RouteTree, int[]> consumer) {
     int[] reached = Arrays.stream(rows).filter(this::isReached).toArray();
     int[] slots =
         KeyGroups.selectInts(
             reached, KeyGroups.groupByKey(KeyGroups.selectInts(sources, reached)).order());
-    cells
-        .createTracer(options)
-        .traceRoutes(
-            KeyGroups.selectInts(sources, slots),
-            KeyGroups.selectLongs(addresses, slots),
-            (tree, start, end) -> consumer.accept(tree, Arrays.copyOfRange(slots, start, end)));
+    var _ =
+        cells
+            .createTracer(options, memory)
+            .traceRoutes(
+                KeyGroups.selectInts(sources, slots),
+                KeyGroups.selectLongs(addresses, slots),
+                (tree, start, end) -> {
+                  consumer.accept(tree, Arrays.copyOfRange(slots, start, end));
+                  return true;
+                });
   }
 }

@@ -7,6 +7,7 @@ import io.deltaspan.query.result.DecodedJobCache;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.tables.TableFormat;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -66,16 +67,19 @@ public record ResultRows(ExportPlanner planner, String jobId, Duration timeout)
             });
   }
 
-  /** Long weights give smaller splits. */
+  /** Long weights and long ids give smaller splits. */
   @Override
   public List<Object> listCutParameters(ExportRequest request) {
-    int weightBytes =
-        planner
-            .results()
-            .openResult(jobId)
-            .weightLength()
-            .boundBytes(TableFormat.parse(request.format()));
-    return weightBytes > ExportSelection.MAX_NUMBER_BYTES ? List.of(weightBytes) : List.of();
+    ResultCatalog.Result result = planner.results().openResult(jobId);
+    int weightBytes = result.weightLength().boundBytes(TableFormat.parse(request.format()));
+    List<Object> parameters = new ArrayList<>();
+    if (weightBytes > ExportSelection.MAX_NUMBER_BYTES) {
+      parameters.add(weightBytes);
+    }
+    if (ExportSelection.needsPairBlocks(result, request)) {
+      parameters.addAll(planner.getPairExporter().listCutParameters(result, request));
+    }
+    return parameters;
   }
 
   @Override

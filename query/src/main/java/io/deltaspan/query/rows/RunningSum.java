@@ -6,7 +6,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 
 /** The sum of the weights or of an attribute along a route, from its first edge on. */
-final class RunningSum {
+public final class RunningSum {
   private final WeightFormat format;
   private final DistanceLayout arithmetic;
 
@@ -18,7 +18,7 @@ final class RunningSum {
   private BigDecimal decimal = BigDecimal.ZERO;
 
   /** A route that {@code isReversed} has another order of additions than its distance. */
-  RunningSum(WeightFormat format, boolean isReversed) {
+  public RunningSum(WeightFormat format, boolean isReversed) {
     this.format = format;
     arithmetic = format.toDistanceLayout();
     usesDecimals = isReversed && !arithmetic.isAssociative();
@@ -32,7 +32,7 @@ final class RunningSum {
   }
 
   /** Adds an encoded value, and returns the sum, rounded once. */
-  long addValue(long value) {
+  public long addValue(long value) {
     if (usesDecimals) {
       decimal = decimal.add(format.toExactDecimal(value));
       return Double.doubleToLongBits(decimal.doubleValue());

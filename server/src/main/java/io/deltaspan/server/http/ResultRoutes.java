@@ -23,8 +23,6 @@ import io.deltaspan.query.rows.SnapshotExporter;
 import io.deltaspan.query.snap.SnapQuery;
 import io.deltaspan.tables.TableFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 
 /** The requests that read a job's result or a snapshot's edges; see docs/results.md. */
 public record ResultRoutes(
@@ -154,40 +152,20 @@ public record ResultRoutes(
   }
 
   private Distance readDistance(ApiRequest request) {
-    String source = request.getQueryParameter("source");
-    String vertex = request.getQueryParameter("vertex");
-    Distance distance = distances.readDistance(request.getPathParameter(), source, vertex);
-    List<Map<String, String>> sums = readSums(request, false);
-    return sums.isEmpty()
-        ? distance
-        : new Distance(source, vertex, distance.distance(), sums.getFirst());
+    return distances.readDistance(
+        request.getPathParameter(),
+        request.getQueryParameter("source"),
+        request.getQueryParameter("vertex"),
+        request.getList("sum"));
   }
 
   private ShortestPath tracePath(ApiRequest request) {
-    String source = request.getQueryParameter("source");
-    String vertex = request.getQueryParameter("vertex");
-    ShortestPath path = distances.tracePath(request.getPathParameter(), source, vertex);
-    List<Map<String, String>> sums = readSums(request, true);
-    List<ShortestPath.Edge> edges =
-        IntStream.range(0, sums.size())
-            .mapToObj(index -> path.edges().get(index).withSums(sums.get(index)))
-            .toList();
-    return sums.isEmpty() ? path : new ShortestPath(source, vertex, path.distance(), edges);
-  }
-
-  private List<Map<String, String>> readSums(ApiRequest request, boolean listsEdges) {
-    List<String> names = request.getList("sum");
-    return names.isEmpty()
-        ? List.of()
-        : jobRows
-            .getPlanner()
-            .getPairExporter()
-            .readSums(
-                request.getPathParameter(),
-                request.getQueryParameter("source"),
-                request.getQueryParameter("vertex"),
-                names,
-                listsEdges);
+    return distances.tracePath(
+        request.getPathParameter(),
+        request.getQueryParameter("source"),
+        request.getQueryParameter("vertex"),
+        request.getList("sum"),
+        request::holdReservation);
   }
 
   private ServerExport exportOnServer(ApiRequest request, ServerExportRequest export) {
