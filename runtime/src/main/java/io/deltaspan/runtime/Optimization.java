@@ -6,7 +6,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The optimizations against the failures that appear only at scale. All are on by default. A node
@@ -56,9 +55,11 @@ public enum Optimization {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  /** Returns the optimizations enabled in this JVM, for choices on which workers need not agree. */
+  /** Returns the optimizations enabled in this JVM and, for a stage's worker, in all its peers'. */
   public static Set<Optimization> listEnabled() {
-    return parseEnabled(System.getProperty(PROPERTY, ""));
+    return CommonSettings.findCurrent()
+        .map(CommonSettings::optimizations)
+        .orElseGet(() -> parseEnabled(System.getProperty(PROPERTY, "")));
   }
 
   /** An unknown label is refused: ignoring it would falsify the measurement of an optimization. */
@@ -76,15 +77,6 @@ public enum Optimization {
                 .formatted(PROPERTY, label, labels));
       }
     }
-    return enabled;
-  }
-
-  /** Collective: returns the optimizations that are enabled on every node. */
-  public static Set<Optimization> collectEnabled(Exchange exchange) {
-    Set<Optimization> enabled = listEnabled();
-    long[] flags = Stream.of(values()).mapToLong(each -> enabled.contains(each) ? 1 : 0).toArray();
-    long[] commonFlags = exchange.allReduce(flags, Exchange.Reducer.MIN);
-    enabled.removeIf(optimization -> commonFlags[List.of(values()).indexOf(optimization)] == 0);
     return enabled;
   }
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,6 +47,8 @@ public final class ValueFetcher {
   /** Each waiting response is a copy, and from 512 KiB it takes whole regions of a small heap. */
   private static final int CHUNK_BYTES = 1 << 18;
 
+  private static final int CHUNK_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
   /** The chunks of a value that are requested at once. Each takes two round trips. */
   private static final int WINDOW_CHUNK_COUNT = 8;
 
@@ -74,6 +77,13 @@ public final class ValueFetcher {
 
   private final StageNode node;
   private final Values values;
+
+  /**
+   * Marks this instance's chunks. A node has a new instance in each generation of a stage, which
+   * may encode an equal value differently.
+   */
+  private final long generationId = ThreadLocalRandom.current().nextLong();
+
   private final Set<Integer> lateNodeIds = ConcurrentHashMap.newKeySet();
 
   /** The first owners of hedged fetches. Later groups hedge their values at once. */
@@ -143,7 +153,10 @@ public final class ValueFetcher {
     }
   }
 
-  /** Answers another node's heartbeat, or its request with the value's length and one chunk. */
+  /**
+   * Answers another node's heartbeat, or its request with the generation, the value's length and
+   * one chunk.
+   */
   public CompletableFuture<byte[]> handleRequest(byte[] request) {
     ByteReader input = new ByteReader(request);
     long key = input.getLong();
@@ -168,9 +181,10 @@ public final class ValueFetcher {
     return response;
   }
 
-  private static byte[] encodeChunk(byte[] value, int offset) {
+  private byte[] encodeChunk(byte[] value, int offset) {
     int length = Math.min(CHUNK_BYTES, value.length - offset);
-    return new ByteWriter(Integer.BYTES + length)
+    return new ByteWriter(CHUNK_HEADER_BYTES + length)
+        .putLong(generationId)
         .putInt(value.length)
         .putBytes(value, offset, length)
         .getArray();
@@ -358,6 +372,7 @@ public final class ValueFetcher {
     private final AtomicInteger nextOffset = new AtomicInteger(CHUNK_BYTES);
     private final AtomicInteger receivedBytes = new AtomicInteger();
     private volatile byte[] value = PENDING;
+    private volatile long ownerGenerationId;
 
     /** Whether the owner is known to have the value. */
     volatile boolean isComputed;
@@ -443,11 +458,16 @@ public final class ValueFetcher {
       if (!isBypassed.get()) {
         lateNodeIds.remove(owner.id);
       }
+      ByteReader header = new ByteReader(chunk);
       if (offset == 0) {
-        value = new byte[new ByteReader(chunk).getInt()];
+        ownerGenerationId = header.getLong();
+        value = new byte[header.getInt()];
+      } else if (header.getLong() != ownerGenerationId) {
+        handleFailure();
+        return;
       }
-      int length = chunk.length - Integer.BYTES;
-      System.arraycopy(chunk, Integer.BYTES, value, offset, length);
+      int length = chunk.length - CHUNK_HEADER_BYTES;
+      System.arraycopy(chunk, CHUNK_HEADER_BYTES, value, offset, length);
       if (receivedBytes.addAndGet(length) == value.length) {
         fetch.result.complete(value);
       }

@@ -28,6 +28,9 @@ class ValueFetcherTest {
   private final AtomicInteger valueCallCount = new AtomicInteger();
   private volatile int slowLinkId = -1;
 
+  /** If set, it serves all chunks of node 0 but the first. */
+  private volatile ValueFetcher laterGeneration;
+
   /** By key, the number of first owners that answer heartbeats but never compute the value. */
   private final Map<Long, Integer> stalledOwnerCounts = new ConcurrentHashMap<>();
 
@@ -83,6 +86,11 @@ class ValueFetcherTest {
           return new CompletableFuture<>();
         }
       }
+      if (laterGeneration != null
+          && nodeId == 0
+          && ByteBuffer.wrap(request).getInt(Long.BYTES) != 0) {
+        return laterGeneration.handleRequest(request);
+      }
       CompletableFuture<byte[]> reply = fixedReplies.get(nodeId);
       return reply != null ? reply : fetchers.get(nodeId).handleRequest(request);
     }
@@ -117,6 +125,25 @@ class ValueFetcherTest {
   void transfersValueInChunks(int length) {
     verifyFetch(length);
     assertThat(computingIds).contains(0).doesNotContain(3);
+  }
+
+  @Test
+  void joinsNoChunksOfTwoGenerations() {
+    laterGeneration =
+        new ValueFetcher(
+            new Node(0),
+            new ValueFetcher.Values() {
+              @Override
+              public int[] listOwnerIds(long key) {
+                return new int[] {0};
+              }
+
+              @Override
+              public CompletableFuture<byte[]> computeValue(long key) {
+                return CompletableFuture.completedFuture(new byte[(int) key]);
+              }
+            });
+    verifyFetch(1 << 20);
   }
 
   @Test

@@ -74,10 +74,7 @@ public final class ForestRunner {
 
   /** Collective: writes one {@link ForestPart} per cell and returns the forest's totals. */
   public static ForestOutput runForest(Worker worker, AssignedSnapshot snapshot) {
-    return runForest(
-        worker,
-        snapshot,
-        ForestOptions.createDefault(Optimization.collectEnabled(worker.getExchange())));
+    return runForest(worker, snapshot, ForestOptions.createDefault(Optimization.listEnabled()));
   }
 
   public static ForestOutput runForest(

@@ -165,9 +165,10 @@ public final class TerminalForest {
     return true;
   }
 
-  private long getParentId(int slot, int vertex) {
+  /** Returns the parent's id less 1, since 2^63 - 1 is a legal id and here means no parent. */
+  private long getParentKey(int slot, int vertex) {
     int edge = parents[slot][vertex];
-    return edge == NO_PARENT ? Long.MAX_VALUE : cells[slot].getEdgeId(edge);
+    return edge == NO_PARENT ? Long.MAX_VALUE : cells[slot].getEdgeId(edge) - 1;
   }
 
   /**
@@ -175,21 +176,21 @@ public final class TerminalForest {
    * parent.
    */
   private Map<Integer, int[]> locateHubParents() {
-    long[] edgeIds = new long[snapshot.layout().hubCount()];
-    Arrays.fill(edgeIds, Long.MAX_VALUE);
+    long[] parentKeys = new long[snapshot.layout().hubCount()];
+    Arrays.fill(parentKeys, Long.MAX_VALUE);
     Map<Integer, int[]> locations = new HashMap<>();
     for (int slot = 0; slot < cells.length; slot++) {
       CellLayout layout = cells[slot].getLayout();
       for (int vertex = layout.firstHub(); vertex < layout.getFirstGhost(); vertex++) {
         int hub = layout.hubIndexes()[vertex - layout.firstHub()];
-        if (getParentId(slot, vertex) < edgeIds[hub]) {
-          edgeIds[hub] = getParentId(slot, vertex);
+        if (getParentKey(slot, vertex) < parentKeys[hub]) {
+          parentKeys[hub] = getParentKey(slot, vertex);
           locations.put(hub, new int[] {slot, vertex});
         }
       }
     }
-    long[] lowestIds = exchange.allReduce(edgeIds, Exchange.Reducer.MIN);
-    locations.keySet().removeIf(hub -> lowestIds[hub] != edgeIds[hub]);
+    long[] lowestKeys = exchange.allReduce(parentKeys, Exchange.Reducer.MIN);
+    locations.keySet().removeIf(hub -> lowestKeys[hub] != parentKeys[hub]);
     return locations;
   }
 

@@ -64,6 +64,6 @@ public final class WarmUpForest {
     return ForestRunner.runForest(
         new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes()),
         new AssignedSnapshot(snapshot.layout(), snapshot.parts(), rankOfCell),
-        ForestOptions.createDefault(Optimization.collectEnabled(worker.getExchange())));
+        ForestOptions.createDefault(Optimization.listEnabled()));
   }
 }

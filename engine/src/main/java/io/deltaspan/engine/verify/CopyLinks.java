@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongBinaryOperator;
 
 /** Connects the ghosts and mirrors in one worker's cells with the owned vertices that they copy. */
 final class CopyLinks {
@@ -86,19 +87,26 @@ final class CopyLinks {
    * slot, column and local index, and has {@code wordCount} words per value.
    */
   void mergeIntoCopies(long[][][] values, int wordCount) {
-    transferValues(originals, copies, values, wordCount);
+    transferValues(originals, copies, values, wordCount, (left, right) -> left | right);
   }
 
   /** Collective: ORs each copy's values into the owned vertex. */
   void mergeIntoOriginals(long[][][] values) {
-    transferValues(copies, originals, values, 1);
+    transferValues(copies, originals, values, 1, (left, right) -> left | right);
+  }
+
+  /** Collective: gives a vertex and all its copies the largest of their values. */
+  void spreadMaxima(long[][][] values) {
+    transferValues(copies, originals, values, 1, Math::max);
+    transferValues(originals, copies, values, 1, Math::max);
   }
 
   private void transferValues(
       Long2ObjectOpenHashMap<Link> senders,
       Long2ObjectOpenHashMap<Link> receivers,
       long[][][] values,
-      int wordCount) {
+      int wordCount,
+      LongBinaryOperator merger) {
     exchange.exchangeRecords(
         outbox -> {
           for (long cellPair : senders.keySet().toLongArray()) {
@@ -122,7 +130,8 @@ final class CopyLinks {
             long[] merged = values[link.cellSlot()][records.getByte()];
             long[] received = records.getPackedLongs();
             for (int word = 0; word < received.length; word++) {
-              merged[locateWord(link.localIndexes(), word, wordCount)] |= received[word];
+              int index = locateWord(link.localIndexes(), word, wordCount);
+              merged[index] = merger.applyAsLong(merged[index], received[word]);
             }
           }
         });

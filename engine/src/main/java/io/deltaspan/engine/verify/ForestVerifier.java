@@ -197,7 +197,7 @@ public final class ForestVerifier {
     return vertex >= layout.boundaryCount() && vertex < layout.firstHub();
   }
 
-  private static int findRoot(int[] parents, int start) {
+  static int findRoot(int[] parents, int start) {
     int vertex = start;
     while (parents[vertex] != vertex) {
       parents[vertex] = parents[parents[vertex]];

@@ -3,8 +3,10 @@ package io.deltaspan.engine.mst;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.common.ByteReader;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.verify.TerminalForestVerifier;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.ForestPart;
 import io.deltaspan.testing.MemoryArtifact;
@@ -15,6 +17,7 @@ import io.deltaspan.testing.TestWorkers;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -54,7 +57,77 @@ class TerminalForestTest {
     assertThat(output.componentCount()).isEqualTo(expected.componentCount);
     assertThat(output.lowerBound().multiply(BigDecimal.TWO))
         .isEqualByComparingTo(expected.linkLength);
+    TerminalForestVerifier.Result result = verifyForest(snapshot, terminalIds, seed, parts);
+    assertThat(result.verdict().violations()).as("seed %d", seed).isEmpty();
+    assertThat(result.edgeCount()).isEqualTo(edgeIds.size());
+    assertThat(result.treeCount()).isEqualTo(expected.componentCount);
+    assertThat(result.totalWeight()).isEqualByComparingTo(expected.totalWeight);
     return output;
+  }
+
+  private static TerminalForestVerifier.Result verifyForest(
+      TestSnapshot snapshot, long[] terminalIds, long seed, MemoryArtifact parts) {
+    long[] addresses = Arrays.stream(terminalIds).map(snapshot.addresses()::get).toArray();
+    int workerCount = 1 + (int) (seed % 4);
+    return TestWorkers.runWorkers(
+            workerCount,
+            seed,
+            new MemoryArtifact(),
+            worker ->
+                TerminalForestVerifier.verifyForest(
+                    worker.getExchange(), snapshot.assignCells(workerCount), addresses, parts))
+        .getFirst();
+  }
+
+  @Test
+  void followsAHubsParentOfTheLargestId() {
+    TestGraph star = TestGraph.fromTriples(false, 0, 1, 1, 0, 2, 10, 0, 3, 50, 0, 4, 50);
+    star.edges().edgeIds()[0] = Long.MAX_VALUE;
+    ForestOutput output =
+        assertForest(star, TestSnapshots.createSnapshot(star, 2, 3, 1), new long[] {1, 2}, 1);
+    assertThat(output.totalWeight()).isEqualByComparingTo("11");
+  }
+
+  /** Without one of its edges a terminal is cut off, and with all rows there is a cycle. */
+  @Test
+  void verifierRefusesAMissingEdgeAndACycle() {
+    for (long seed = 0; seed < 20; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      TestGraph graph =
+          TestGraph.fromTriples(
+              false,
+              LongStream.range(0, 120)
+                  .flatMap(
+                      row ->
+                          LongStream.of(
+                              row % 60,
+                              row < 60 ? (row + 1) % 60 : random.nextInt(60),
+                              random.nextInt(20)))
+                  .toArray());
+      TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 5, 6, seed);
+      long[] terminalIds = {0, 15, 30, 45};
+      MemoryArtifact parts = new MemoryArtifact();
+      var _ = runForest(snapshot, terminalIds, 2, seed, parts);
+      MemoryArtifact incomplete = new MemoryArtifact();
+      MemoryArtifact cyclic = new MemoryArtifact();
+      boolean hasRemovedEdge = false;
+      for (int cell = 0; cell < snapshot.layout().countCells(); cell++) {
+        ByteReader part = new ByteReader(parts.readPart(cell));
+        var _ = part.getByte();
+        BitSet rows = BitSet.valueOf(part.getByteArray());
+        if (!hasRemovedEdge && !rows.isEmpty()) {
+          rows.clear(rows.nextSetBit(0));
+          hasRemovedEdge = true;
+        }
+        incomplete.writePart(cell, ForestPart.encode(rows));
+        rows.set(0, snapshot.getCell(cell).edgeIds().length);
+        cyclic.writePart(cell, ForestPart.encode(rows));
+      }
+      assertThat(verifyForest(snapshot, terminalIds, seed, incomplete).verdict().violations())
+          .anyMatch(violation -> violation.contains("does not connect vertex"));
+      assertThat(verifyForest(snapshot, terminalIds, seed, cyclic).verdict().violations())
+          .anyMatch(violation -> violation.contains("has a cycle"));
+    }
   }
 
   @Test

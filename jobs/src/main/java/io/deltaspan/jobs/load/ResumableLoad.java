@@ -199,7 +199,7 @@ public final class ResumableLoad {
           LoadCheckpoints.readCells(worker, stored.checkpoint().cellPartCount(), parts));
     }
     return builder.partitionAndWrite(
-        Optimization.collectEnabled(worker.getExchange()).contains(Optimization.HUB_DELEGATION)
+        Optimization.listEnabled().contains(Optimization.HUB_DELEGATION)
             ? PartitionOptions.DEFAULT
             : new PartitionOptions(PartitionOptions.NO_HUBS, PartitionOptions.AUTOMATIC),
         share -> {

@@ -46,8 +46,7 @@ public final class SsspProgram implements StageProgram {
 
   @Override
   public Outcome runWorker(Worker worker) {
-    boolean interleaves =
-        Optimization.collectEnabled(worker.getExchange()).contains(Optimization.INTERLEAVED_CELLS);
+    boolean interleaves = Optimization.listEnabled().contains(Optimization.INTERLEAVED_CELLS);
     CollectiveStrategy.Input input =
         new CollectiveStrategy.Input(
             snapshot, interleaves ? interleavedSnapshot : snapshot, indexParts);

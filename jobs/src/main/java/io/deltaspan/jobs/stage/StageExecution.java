@@ -7,10 +7,13 @@ import io.deltaspan.control.StageDriver;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StageResult;
+import io.deltaspan.engine.VectorSupport;
 import io.deltaspan.jobs.trace.StageTrace;
 import io.deltaspan.jobs.trace.TracingExchange;
 import io.deltaspan.query.result.StageOutput;
+import io.deltaspan.runtime.CommonSettings;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
@@ -118,7 +121,9 @@ public final class StageExecution implements StageDriver.RunningStage {
           new NodeWorker(
               new TracingExchange(group.getExchange(threadIndex), stepIndex, pause),
               threadIndex == 0);
-      StageProgram.Outcome outcome = program.runWorker(worker);
+      StageProgram.Outcome outcome =
+          new CommonSettings(Optimization.listEnabled(), VectorSupport.HAS_INTRINSICS)
+              .callWithCommon(worker.exchange, () -> program.runWorker(worker));
       lastStageIndex = worker.stageIndex;
       long sizeBytes = Reductions.sumValue(worker.exchange, worker.writtenBytes);
       StageTrace trace = worker.exchange.collectTrace();

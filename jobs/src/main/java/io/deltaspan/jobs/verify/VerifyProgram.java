@@ -10,6 +10,7 @@ import io.deltaspan.engine.mst.TerminalForest;
 import io.deltaspan.engine.verify.DistanceVerifier;
 import io.deltaspan.engine.verify.ForestVerifier;
 import io.deltaspan.engine.verify.StoredDistances;
+import io.deltaspan.engine.verify.TerminalForestVerifier;
 import io.deltaspan.engine.verify.Verdict;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.TextIds;
@@ -23,10 +24,12 @@ import io.deltaspan.query.result.VertexResolver;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -65,7 +68,7 @@ public final class VerifyProgram implements StageProgram {
     ForestOutput stored = StageOutput.decodeDetail(step, ForestOutput.class);
     long[] terminals = MstJob.Spec.decode(inputJob).terminalAddresses();
     if (terminals != null) {
-      return repeatTerminalForest(
+      return verifyTerminalForest(
           worker, terminals, stored, context.getReader().openArtifact(step.artifactId()));
     }
     ForestVerifier.Result result =
@@ -80,8 +83,30 @@ public final class VerifyProgram implements StageProgram {
     return createOutcome(worker, 0, result.verdict(), mismatches, true);
   }
 
-  /** An approximation has no certificate, so it is computed again and compared. */
-  private Outcome repeatTerminalForest(
+  private Outcome verifyTerminalForest(
+      Worker worker, long[] terminals, ForestOutput stored, PartSource storedParts) {
+    List<String> mismatches = new ArrayList<>();
+    if (differsFromRepetition(worker, terminals, stored, storedParts)) {
+      mismatches.add("the stored forest differs from a new computation");
+    }
+    TerminalForestVerifier.Result result =
+        TerminalForestVerifier.verifyForest(worker.getExchange(), snapshot, terminals, storedParts);
+    if (stored.edgeCount() != result.edgeCount()
+        || stored.totalWeight().compareTo(result.totalWeight()) != 0
+        || stored.componentCount() != result.treeCount()) {
+      mismatches.add("the summary does not match the stored forest");
+    }
+    if (result
+            .totalWeight()
+            .compareTo(Objects.requireNonNull(stored.lowerBound()).multiply(BigDecimal.TWO))
+        > 0) {
+      mismatches.add("the forest weighs more than twice its lower_bound");
+    }
+    return createOutcome(worker, 0, result.verdict(), mismatches, true);
+  }
+
+  /** The lower bound and the choice among valid forests have no certificate. */
+  private boolean differsFromRepetition(
       Worker worker, long[] terminals, ForestOutput stored, PartSource storedParts) {
     BitSet differentCells = new BitSet();
     ForestOutput repeated =
@@ -91,17 +116,10 @@ public final class VerifyProgram implements StageProgram {
             terminals,
             (cell, content) ->
                 differentCells.set(cell, !Arrays.equals(content, storedParts.readPart(cell))));
-    boolean differs =
-        Reductions.matchAny(worker.getExchange(), !differentCells.isEmpty())
-            || stored.edgeCount() != repeated.edgeCount()
-            || stored.componentCount() != repeated.componentCount()
-            || stored.totalWeight().compareTo(repeated.totalWeight()) != 0;
-    return createOutcome(
-        worker,
-        0,
-        new Verdict(0, List.of()),
-        differs ? List.of("the stored forest differs from a new computation") : List.of(),
-        true);
+    return Reductions.matchAny(worker.getExchange(), !differentCells.isEmpty())
+        || Objects.requireNonNull(stored.lowerBound())
+                .compareTo(Objects.requireNonNull(repeated.lowerBound()))
+            != 0;
   }
 
   /** The workers share one result, since its list of sources can take megabytes. */

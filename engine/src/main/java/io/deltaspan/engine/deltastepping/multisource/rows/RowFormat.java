@@ -3,12 +3,15 @@ package io.deltaspan.engine.deltastepping.multisource.rows;
 import io.deltaspan.engine.VectorSupport;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.runtime.CommonSettings;
 
 /**
  * The lanes of a row: one per source, of 16, 32 or 64 bits per word. Only fixed-point distances
  * have lanes of less than 64 bits.
+ *
+ * @param hasIntrinsics whether all workers that exchange these rows have vector instructions
  */
-public record RowFormat(DistanceLayout layout, int laneCount, int laneBits) {
+public record RowFormat(DistanceLayout layout, int laneCount, int laneBits, boolean hasIntrinsics) {
   /** A set of lanes is the bits of a long. */
   public static final int MAX_LANE_COUNT = Long.SIZE;
 
@@ -16,6 +19,16 @@ public record RowFormat(DistanceLayout layout, int laneCount, int laneBits) {
 
   /** Fewer lanes are scalar, so that their rows need no padding. */
   private static final int MIN_VECTOR_LANE_COUNT = 4;
+
+  public RowFormat(DistanceLayout layout, int laneCount, int laneBits) {
+    this(
+        layout,
+        laneCount,
+        laneBits,
+        CommonSettings.findCurrent()
+            .map(CommonSettings::hasIntrinsics)
+            .orElse(VectorSupport.HAS_INTRINSICS));
+  }
 
   /** Returns the narrowest format of at least {@code minLaneBits} whose lanes fill a cache line. */
   public static RowFormat select(DistanceLayout layout, int laneCount, int minLaneBits) {
@@ -38,7 +51,7 @@ public record RowFormat(DistanceLayout layout, int laneCount, int laneBits) {
     return laneCount >= MIN_VECTOR_LANE_COUNT
         && layout.getWordCount() <= 2
         && layout.isAssociative()
-        && VectorSupport.HAS_INTRINSICS;
+        && hasIntrinsics;
   }
 
   /** Returns the largest sum. The next value means unreachable. */
