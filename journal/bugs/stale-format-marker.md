@@ -5,4 +5,4 @@
 - **Cause.** pandas keeps `attrs` when a column is replaced, and the Parquet reader compared only the column names.
 - **Fix.** In metadata, `float64` counts only for floating-point weight columns, and `fixed_point` only for others. A load that a marker makes doubles has a note.
 - **Test.** `test_format_marker_does_not_apply_to_weights_of_another_type`.
-- **Limits.** Doubles that replace doubles keep the snapshot's arithmetic. A visible column `float64` applies to any weights.
+- **Limits.** Doubles that replace doubles keep the snapshot's arithmetic. A visible column has the checks of `column-named-float64.md`.

@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
  * these are query parameters.
  *
  * @param fileName names the table in errors
- * @param columns ROLE=NAME entries for the roles source, vertex and demand
+ * @param columns ROLE=NAME entries for the roles source, vertex and demand, or these roles in the
+ *     order of the columns
  * @param skipUnknownIds reports the rows with unknown ids in a note instead of an error
- * @param format as in {@link ExportRequest}, like the components after it
+ * @param format as in {@link ExportRequest}, like the two components after it
+ * @param piped whether the table came from a pipe, whose text must end with a newline
  */
 public record FlowRequest(
     String fileName,
@@ -21,9 +23,11 @@ public record FlowRequest(
     boolean skipUnknownIds,
     String format,
     boolean verbatimIds,
-    boolean geometry) {
+    boolean geometry,
+    boolean allowMissingNewline,
+    boolean piped) {
   /** Has the default of every option. */
   public FlowRequest(String fileName, String format) {
-    this(fileName, List.of(), 0, false, null, false, format, false, false);
+    this(fileName, List.of(), 0, false, null, false, format, false, false, false, false);
   }
 }

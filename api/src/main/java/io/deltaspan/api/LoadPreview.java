@@ -17,7 +17,8 @@ public record LoadPreview(int fileCount, List<File> files, @Nullable MissingRang
    *
    * @param format edge_list, parquet, dimacs, general_matrix, symmetric_matrix or tntp
    * @param separator that of an edge list
-   * @param edges the first rows; none if a Parquet file's pages are too large to send
+   * @param edges the first rows; none in a table of vertices, or if a Parquet file's pages are too
+   *     large to send
    */
   public record File(
       String name,

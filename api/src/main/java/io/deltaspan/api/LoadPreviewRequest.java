@@ -10,8 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param excerpts the client's own files
  */
 public record LoadPreviewRequest(LoadRequest load, @Nullable List<Excerpt> excerpts) {
-  /** A file, with those of its bytes that earlier responses asked for. */
-  public record Excerpt(String name, long sizeBytes, @Nullable List<Range> ranges) {}
+  /**
+   * A file, with those of its bytes that earlier responses asked for.
+   *
+   * @param change set_vertices for a table of vertices; absent for an edge list
+   */
+  public record Excerpt(
+      String name, long sizeBytes, @Nullable List<Range> ranges, @Nullable Change change) {}
 
   /** {@code content} is in Base64. */
   public record Range(long offset, String content) {}

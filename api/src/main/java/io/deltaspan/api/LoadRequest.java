@@ -72,27 +72,35 @@ public record LoadRequest(
     return Json.fromTree(Json.toTree(Map.of("name", name, "files", List.of())), LoadRequest.class);
   }
 
-  /**
-   * Returns the request for the files of one change, or of none. {@code columns} belongs to the
-   * added edges or, without any, to the new weights, or else to the removed edges.
-   */
+  /** Returns the request for the files of one change, or of none. */
   public LoadRequest selectChange(@Nullable Change change) {
     List<String> ownColumns =
-        switch (change) {
-          case null -> columns;
-          case ADD_EDGES -> columns;
-          case UPDATE_WEIGHTS, UPDATE_ATTRIBUTES ->
-              updateColumns != null || hasChange(Change.ADD_EDGES) ? updateColumns : columns;
-          case REMOVE_EDGES ->
-              removeColumns != null
-                      || hasChange(Change.ADD_EDGES)
-                      || hasChange(Change.UPDATE_WEIGHTS)
-                  ? removeColumns
-                  : columns;
-          case SET_VERTICES -> vertexColumns;
+        switch (selectColumnOption(change)) {
+          case "--update-columns" -> updateColumns;
+          case "--remove-columns" -> removeColumns;
+          case "--vertex-columns" -> vertexColumns;
+          default -> columns;
         };
     return withField("files", files.stream().filter(file -> file.change() == change).toList())
         .withField("columns", ownColumns);
+  }
+
+  /**
+   * Returns the option that names the columns of {@code change}. {@code columns} belongs to the
+   * added edges or, without any, to the updates, or else to the removed edges.
+   */
+  public String selectColumnOption(@Nullable Change change) {
+    return switch (change) {
+      case null -> "--columns";
+      case ADD_EDGES -> "--columns";
+      case UPDATE_WEIGHTS, UPDATE_ATTRIBUTES ->
+          updateColumns != null || hasChange(Change.ADD_EDGES) ? "--update-columns" : "--columns";
+      case REMOVE_EDGES ->
+          removeColumns != null || hasChange(Change.ADD_EDGES) || hasChange(Change.UPDATE_WEIGHTS)
+              ? "--remove-columns"
+              : "--columns";
+      case SET_VERTICES -> "--vertex-columns";
+    };
   }
 
   public boolean hasChange(Change change) {

@@ -8,6 +8,7 @@ import io.deltaspan.client.ProgressListener;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.tables.schema.IdList;
+import io.deltaspan.tables.schema.TableOptions;
 import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
@@ -63,7 +64,9 @@ final class Workload {
   /** Returns at most {@code count} distinct depots. */
   List<String> listDepots(int count) {
     if (sourcesFile != null) {
-      return IdList.readFile(sourcesFile, IdList.Options.DEFAULT, () -> false).ids().stream()
+      return IdList.readFile(sourcesFile, null, TableOptions.createDefault(), () -> false)
+          .ids()
+          .stream()
           .distinct()
           .limit(count)
           .toList();

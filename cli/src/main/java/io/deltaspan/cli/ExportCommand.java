@@ -1,9 +1,11 @@
 package io.deltaspan.cli;
 
 import io.deltaspan.api.ExportRequest;
+import io.deltaspan.api.Job;
 import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.ServerExportRequest;
 import io.deltaspan.api.Snapshot;
+import io.deltaspan.api.SsspRequest;
 import io.deltaspan.cli.launcher.ByteSizeConverter;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
@@ -102,8 +104,9 @@ final class ExportCommand extends BaseCommand implements Runnable {
   @Option(
       names = "--columns",
       split = ",",
-      paramLabel = "ROLE=NAME",
-      description = "The columns of a pair's source and vertex (default: by their names).")
+      paramLabel = "COLUMN",
+      description =
+          "The columns of a pair's source and vertex, as ROLE=NAME or as these roles in order (default: by their names).")
   List<String> pairColumns = List.of();
 
   @Mixin ListOptions lists;
@@ -212,7 +215,8 @@ final class ExportCommand extends BaseCommand implements Runnable {
         export -> {
           if (pairsFile != null) {
             export.pairs =
-                lists.readPairs(pairsFile, pairColumns, this::fetchSnapshot, getConsole());
+                lists.readPairs(
+                    pairsFile, pairColumns, isInbound(), this::fetchSnapshot, getConsole());
           }
           export.nearestCount = nearestCount;
           export.base = baseJobId;
@@ -223,6 +227,11 @@ final class ExportCommand extends BaseCommand implements Runnable {
           export.sum = sumNames;
           export.geometry = geometry || selectedFormat.equals("geojson");
         });
+  }
+
+  private boolean isInbound() {
+    Job.Summary summary = createClient().getJob(jobId).summary();
+    return summary != null && summary.direction() == SsspRequest.Direction.INBOUND;
   }
 
   private Snapshot fetchSnapshot() {

@@ -49,8 +49,9 @@ final class FlowsCommand extends BaseCommand implements Runnable {
   @Option(
       names = "--columns",
       split = ",",
-      paramLabel = "ROLE=NAME",
-      description = "The columns of the source, vertex and demand (default: by their names).")
+      paramLabel = "COLUMN",
+      description =
+          "The columns of the source, vertex and demand, as ROLE=NAME or as these roles in order (default: by their names).")
   List<String> columns = List.of();
 
   @Option(
@@ -63,6 +64,9 @@ final class FlowsCommand extends BaseCommand implements Runnable {
 
   @Option(names = "--keep-totals", description = "Read a row that is labelled like a total.")
   boolean keepTotals;
+
+  @Option(names = "--allow-missing-newline", description = InputOptions.MISSING_NEWLINE_DESCRIPTION)
+  boolean allowMissingNewline;
 
   @Option(
       names = "--decimal-separator",
@@ -87,7 +91,9 @@ final class FlowsCommand extends BaseCommand implements Runnable {
             skipUnknownIds,
             selectedFormat,
             verbatimIds,
-            geometry || selectedFormat.equals("geojson"));
+            geometry || selectedFormat.equals("geojson"),
+            allowMissingNewline,
+            LocalFile.isPiped(demandFile));
     byte[] demands =
         LocalFile.readFile(demandFile, input -> input.readNBytes(BodyLimit.DEMANDS.maxBytes + 1));
     Console console = getConsole();

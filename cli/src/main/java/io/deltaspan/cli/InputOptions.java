@@ -13,6 +13,9 @@ import picocli.CommandLine.Option;
 
 /** The options that {@code load} and {@code snapshot derive} share. */
 final class InputOptions {
+  static final String MISSING_NEWLINE_DESCRIPTION =
+      "Accept piped text, or a short last row, without a final newline.";
+
   @Option(
       names = "--name",
       paramLabel = "NAME",
@@ -43,7 +46,8 @@ final class InputOptions {
   @Option(
       names = "--skip-lines",
       paramLabel = "N",
-      description = "Skip the first N lines of each text file.")
+      description =
+          "Skip the first N lines of each text file; of several, not those with their header in these lines.")
   @Nullable Integer skipLineCount;
 
   @Option(
@@ -91,9 +95,7 @@ final class InputOptions {
           "Read the spellings of an id, such as 2 and 2.0, or NFC and NFD, as one vertex.")
   boolean normalizeIds;
 
-  @Option(
-      names = "--allow-missing-newline",
-      description = "Accept piped text, or a short last row, without a final newline.")
+  @Option(names = "--allow-missing-newline", description = MISSING_NEWLINE_DESCRIPTION)
   boolean allowMissingNewline;
 
   @Option(

@@ -5,13 +5,17 @@ import io.deltaspan.api.Snapshot;
 import io.deltaspan.tables.schema.IdList;
 import io.deltaspan.tables.schema.LocalFile;
 import io.deltaspan.tables.schema.PairList;
+import io.deltaspan.tables.schema.TableOptions;
+import io.deltaspan.tables.validation.SkipLinesOption;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options of the commands that read lists of vertices from files. */
 final class ListOptions {
@@ -31,13 +35,36 @@ final class ListOptions {
   @Option(
       names = "--skip-lines",
       paramLabel = "N",
-      description = "Skip the first N lines of each list.")
+      description =
+          "Skip the first N lines of each list; of several, not those with their header in these lines.")
   int skipLineCount;
 
   @Option(
       names = "--keep-totals",
       description = "Read a row of a list that is labelled like a total as an id.")
   boolean keepTotals;
+
+  @Option(names = "--allow-missing-newline", description = InputOptions.MISSING_NEWLINE_DESCRIPTION)
+  boolean allowMissingNewline;
+
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
+
+  private @Nullable TableOptions tableOptions;
+
+  /** Returns the same options for all files of the command. */
+  private TableOptions getTableOptions() {
+    if (tableOptions == null) {
+      long fileCount =
+          Stream.of("--sources-file", "--targets-file", "--pairs-file")
+              .filter(command.commandLine().getParseResult()::hasMatchedOption)
+              .count();
+      tableOptions =
+          new TableOptions(
+              new SkipLinesOption(skipLineCount, fileCount > 1), keepTotals, allowMissingNewline);
+    }
+    return tableOptions;
+  }
 
   /** Returns {@code ids} followed by those in {@code file}, or null if neither is given. */
   @Nullable List<String> collectVertexIds(
@@ -64,18 +91,21 @@ final class ListOptions {
       Path file, @Nullable String column, Supplier<Snapshot> snapshot, Console console) {
     IdList list =
         IdList.readFile(
-            file,
-            new IdList.Options(column, skipLineCount, keepTotals),
-            () -> snapshot.get().idType().equals("text"));
+            file, column, getTableOptions(), () -> snapshot.get().idType().equals("text"));
     console.printNotes(list.notes());
     return list.ids();
   }
 
   /** Returns the pairs in {@code file}; {@code columns} has the entries of {@code --columns}. */
   ExportRequest.Pairs readPairs(
-      Path file, List<String> columns, Supplier<Snapshot> snapshot, Console console) {
+      Path file,
+      List<String> columns,
+      boolean isInbound,
+      Supplier<Snapshot> snapshot,
+      Console console) {
     PairList.Options options =
-        new PairList.Options(false, columns, skipLineCount, keepTotals, null);
+        new PairList.Options(
+            false, isInbound, LocalFile.isPiped(file), columns, null, getTableOptions());
     PairList list =
         LocalFile.readFile(
             file,

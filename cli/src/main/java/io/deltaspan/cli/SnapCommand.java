@@ -5,6 +5,7 @@ import io.deltaspan.api.SnappedPoints;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.schema.PointTable;
+import io.deltaspan.tables.schema.TableOptions;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -60,6 +61,12 @@ final class SnapCommand extends BaseCommand implements Runnable {
   @Option(names = "--skip-lines", paramLabel = "N", description = "Skip the first N lines of FILE.")
   int skipLineCount;
 
+  @Option(names = "--keep-totals", description = "Read a row that is labelled like a total.")
+  boolean keepTotals;
+
+  @Option(names = "--allow-missing-newline", description = InputOptions.MISSING_NEWLINE_DESCRIPTION)
+  boolean allowMissingNewline;
+
   @Option(names = "--verbatim-ids", description = ExportCommand.VERBATIM_IDS_DESCRIPTION)
   boolean verbatimIds;
 
@@ -74,8 +81,12 @@ final class SnapCommand extends BaseCommand implements Runnable {
         format == TableFormat.CSV || format == TableFormat.PARQUET,
         "snap writes only CSV and Parquet");
     Console console = getConsole();
-    PointTable table = new PointTable(file, columns, skipLineCount);
-    console.printNotes(table.notes);
+    PointTable table =
+        new PointTable(
+            file,
+            columns,
+            TableOptions.create(skipLineCount, keepTotals, allowMissingNewline),
+            format);
     DeltaspanClient client = createClient();
     boolean hasTextIds = client.getSnapshot(snapshot).idType().equals("text");
     List<SnappedPoints.Point> points =
@@ -101,7 +112,8 @@ final class SnapCommand extends BaseCommand implements Runnable {
           "note: %d of %d points have no vertex within --max-snap-distance"
               .formatted(unsnappedCount, points.size()));
     }
-    byte[] content = table.encodeFile(format, vertices, hasTextIds, distances, verbatimIds);
+    byte[] content = table.encodeFile(vertices, hasTextIds, distances, verbatimIds);
+    console.printNotes(table.notes);
     if (console.writeFile(
             outputFile, output -> TableFormat.writeRange(output, content, 0, content.length))
         && console.json()) {

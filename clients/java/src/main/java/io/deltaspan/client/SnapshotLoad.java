@@ -17,7 +17,6 @@ import io.deltaspan.tables.FileVersion;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -130,9 +129,14 @@ public final class SnapshotLoad implements AutoCloseable {
       return client.previewLoad(new LoadPreviewRequest(createRequest(listImports()), null));
     }
     List<Excerpt> excerpts =
-        openInputs().stream()
-            .limit(Collections.frequency(changes, null))
-            .map(input -> new Excerpt(input.getName(), input.getSizeBytes(), new ArrayList<>()))
+        IntStream.range(0, openInputs().size())
+            .mapToObj(
+                index ->
+                    new Excerpt(
+                        inputs.get(index).getName(),
+                        inputs.get(index).getSizeBytes(),
+                        new ArrayList<>(),
+                        changes.get(index)))
             .toList();
     while (true) {
       LoadPreview preview =

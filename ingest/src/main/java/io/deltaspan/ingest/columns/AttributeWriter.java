@@ -255,9 +255,8 @@ public final class AttributeWriter {
                         handler.handleChunk(updateCount + firstRow, keys, values));
               }
             });
-    ValueJoin.FirstRows rows = join.joinCells(List.copyOf(edgeIdsOfCell.values()));
-    refuseRow(
-        rows.conflicting(), updateCount, "an earlier row gives this edge_id other attributes");
+    ValueJoin.FirstRows rows = join.joinCells(List.copyOf(edgeIdsOfCell.values()), false);
+    refuseRow(rows.conflicting(), updateCount, "another row gives this edge_id the same attribute");
     refuseRow(
         rows.empty(),
         updateCount,
@@ -267,7 +266,7 @@ public final class AttributeWriter {
     refuseRow(
         rows.unmatched() < updateCount ? rows.unmatched() : ValueJoin.NO_ROW,
         updateCount,
-        "the base snapshot has no edge with this edge_id");
+        "the edge_id is not in the base snapshot, or this derivation removes its edge");
     return join;
   }
 

@@ -8,15 +8,22 @@ import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.InputReader;
 import io.deltaspan.ingest.input.LoadedEdges;
+import io.deltaspan.ingest.input.TableReader;
 import io.deltaspan.ingest.input.ValueTable;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.values.InvalidRowException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One worker's part in writing both optional layers. Without them it does nothing. */
-public record ColumnWriter(AttributeWriter attributes, CoordinateWriter coordinates) {
+/**
+ * One worker's part in writing both optional layers. Without them it does nothing.
+ *
+ * @param inputNotes how the table of vertices was read
+ */
+public record ColumnWriter(
+    AttributeWriter attributes, CoordinateWriter coordinates, List<String> inputNotes) {
   /** Collective: reads the vertices of a load whose {@code edges} are read. */
   public static ColumnWriter forLoad(
       Worker worker,
@@ -27,39 +34,34 @@ public record ColumnWriter(AttributeWriter attributes, CoordinateWriter coordina
     Integer textSeed = edges.names() == null ? null : edges.names().getSeed();
     AttributeWriter attributes =
         new AttributeWriter(worker, memory, null, edges.attributes(), null);
+    List<String> notes = new ArrayList<>();
     ValueTable vertices =
         request == null
             ? null
-            : ValueTable.readVertices(worker, request, textSeed, context, memory);
+            : ValueTable.readVertices(
+                new TableReader(worker, context, memory, request), textSeed, notes);
     if (request != null && vertices != null && vertices.getRowCount() == 0) {
       throw InvalidRowException.createError(
           request.selectChange(Change.SET_VERTICES).files().getFirst().name()
               + ": the table of --vertices has no rows");
     }
-    return new ColumnWriter(attributes, new CoordinateWriter(worker, memory, null, vertices));
+    return new ColumnWriter(
+        attributes, new CoordinateWriter(worker, memory, null, vertices), notes);
   }
 
-  /** Collective: reads the new attributes and coordinates of a derivation. */
+  /** Collective: reads the new coordinates of a derivation. */
   public static ColumnWriter forDerivation(
-      Worker worker,
-      LoadMemory memory,
-      LoadRequest request,
-      InputReader.NodeContext context,
+      TableReader reader,
       BaseSnapshot base,
-      @Nullable ValueTable addedEdges) {
+      @Nullable ValueTable addedEdges,
+      @Nullable ValueTable attributeUpdates) {
     Integer textSeed = base.textIds() == null ? null : base.textIds().seed();
+    List<String> notes = new ArrayList<>();
     return new ColumnWriter(
-        new AttributeWriter(
-            worker,
-            memory,
-            base,
-            addedEdges,
-            ValueTable.readUpdates(worker, request, base, context, memory)),
+        new AttributeWriter(reader.worker, reader.memory, base, addedEdges, attributeUpdates),
         new CoordinateWriter(
-            worker,
-            memory,
-            base,
-            ValueTable.readVertices(worker, request, textSeed, context, memory)));
+            reader.worker, reader.memory, base, ValueTable.readVertices(reader, textSeed, notes)),
+        notes);
   }
 
   /** Registers a topology that this worker has written. */
@@ -70,6 +72,7 @@ public record ColumnWriter(AttributeWriter attributes, CoordinateWriter coordina
 
   /** Collective: writes the layers of the snapshot that has {@code layout}. */
   public SnapshotColumns writeLayers(SnapshotLayout layout, List<String> notes) {
+    notes.addAll(inputNotes);
     SnapshotColumns columns =
         new SnapshotColumns(attributes.writeLayer(layout, notes), coordinates.hasLayer());
     coordinates.writeLayer(layout, notes);

@@ -147,7 +147,7 @@ public final class CoordinateWriter {
                               .readVertexIds(cell))));
     }
     ValueJoin.FirstRows rows =
-        join.joinCells(cells.values().stream().map(Cell::vertexIds).toList());
+        join.joinCells(cells.values().stream().map(Cell::vertexIds).toList(), true);
     refuseRow(rows.conflicting(), "an earlier row gives this vertex other coordinates");
     long unmatchedCount = join.countUnmatchedKeys();
     if (table != null && unmatchedCount > 0) {

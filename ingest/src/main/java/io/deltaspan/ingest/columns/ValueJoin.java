@@ -29,7 +29,7 @@ final class ValueJoin {
   /**
    * The first row index of each kind in any worker's rows, or {@link #NO_ROW}.
    *
-   * @param conflicting has other values than another row with its key
+   * @param conflicting has a value in a column in which another row with its key has one
    * @param empty belongs to a cell, and has an {@link ValueTable#EMPTY} value
    * @param unmatched belongs to no cell
    */
@@ -138,8 +138,12 @@ final class ValueJoin {
         partition / ownPartitionCount, partition % ownPartitionCount, key, payload, values, row);
   }
 
-  /** Collective: finds the values of the {@code keys} of each own cell, for {@link #takeValues}. */
-  FirstRows joinCells(List<SpillBuffer> keys) {
+  /**
+   * Collective: finds the values of the {@code keys} of each own cell, for {@link #takeValues}.
+   *
+   * @param allowsRepeats whether two rows may give a key the same value in one column
+   */
+  FirstRows joinCells(List<SpillBuffer> keys, boolean allowsRepeats) {
     long maxCellCount = Math.max(1, Reductions.maxValue(exchange, keys.size()));
     // An address is a worker's slot of a cell above bit 32, and a position below it.
     RecordFormat requestFormat =
@@ -177,7 +181,11 @@ final class ValueJoin {
             for (int partition = 0; partition < ownPartitionCount; partition++) {
               exchange.checkAborted();
               joinPartition(
-                  rows.get(partition).takeColumns(), requests.get(partition), maxCellCount, batch);
+                  rows.get(partition).takeColumns(),
+                  requests.get(partition),
+                  maxCellCount,
+                  allowsRepeats,
+                  batch);
             }
           }
         },
@@ -190,7 +198,11 @@ final class ValueJoin {
   }
 
   private void joinPartition(
-      long[][] fields, RecordStore requests, long maxCellCount, Batch batch) {
+      long[][] fields,
+      RecordStore requests,
+      long maxCellCount,
+      boolean allowsRepeats,
+      Batch batch) {
     long[] keys = fields[1];
     long[] rowIndexes = fields[2];
     long[][] values = Arrays.copyOfRange(fields, 3, fields.length);
@@ -201,7 +213,7 @@ final class ValueJoin {
       int other = rowOfKey.putIfAbsent(keys[row], row);
       if (other < 0) {
         unmatched.set(row);
-      } else if (!mergeRows(values, row, other)) {
+      } else if (!mergeRows(values, row, other, allowsRepeats)) {
         firstConflicting = Math.min(firstConflicting, Math.max(rowIndexes[row], rowIndexes[other]));
       }
     }
@@ -233,11 +245,12 @@ final class ValueJoin {
   }
 
   /** Fills the absent values of {@code target} from {@code row}; false if the two disagree. */
-  private static boolean mergeRows(long[][] values, int row, int target) {
+  private static boolean mergeRows(long[][] values, int row, int target, boolean allowsRepeats) {
     for (long[] column : values) {
       if (column[target] == ValueTable.ABSENT) {
         column[target] = column[row];
-      } else if (column[row] != ValueTable.ABSENT && column[row] != column[target]) {
+      } else if (column[row] != ValueTable.ABSENT
+          && (column[row] != column[target] || !allowsRepeats)) {
         return false;
       }
     }

@@ -9,6 +9,7 @@ import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ChangeReader;
 import io.deltaspan.ingest.input.ChangeTable;
 import io.deltaspan.ingest.input.InputReader;
+import io.deltaspan.ingest.input.TableReader;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.ingest.records.RowPartitions;
 import io.deltaspan.runtime.Worker;
@@ -60,8 +61,9 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
             producer.accept(
                 columns -> Arrays.stream(columns[ChangeRouter.EDGE_ID]).forEach(namedIds));
     List<ChangeTable> tables =
-        new ChangeReader(worker, context, memory, base, router, new ArrayList<>())
-            .readTables(request);
+        new ChangeReader(
+                new TableReader(worker, context, memory, request), base, router, new ArrayList<>())
+            .readTables();
     if (!FormatSelector.create(base, request, tables).keepsFormat()
         || tables.stream().anyMatch(table -> table.mayHaveOtherSpellings)) {
       return Optional.empty();

@@ -24,6 +24,7 @@ import io.deltaspan.ingest.input.ChangeReader;
 import io.deltaspan.ingest.input.ChangeTable;
 import io.deltaspan.ingest.input.InputReader;
 import io.deltaspan.ingest.input.InputSchema;
+import io.deltaspan.ingest.input.TableReader;
 import io.deltaspan.ingest.input.ValueTable;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.ingest.records.RowPartitions;
@@ -128,13 +129,14 @@ public final class SnapshotDeriver {
     List<String> notes = new ArrayList<>();
     RowViolations violations = new RowViolations(worker.getExchange());
     ChangeRouter router = new ChangeRouter(worker, memory, initialBase, cellAssigner, violations);
-    List<ChangeTable> tables =
-        new ChangeReader(worker, context, memory, initialBase, router, notes).readTables(request);
+    TableReader reader = new TableReader(worker, context, memory, request);
+    ChangeReader changes = new ChangeReader(reader, initialBase, router, notes);
+    List<ChangeTable> tables = changes.readTables();
     BaseSnapshot base = router.getBase();
     router.findRepeatedIds(tables);
     ValueTable addedEdges = tables.isEmpty() ? null : tables.getLast().attributes;
     ColumnWriter columns =
-        ColumnWriter.forDerivation(worker, memory, request, context, base, addedEdges);
+        ColumnWriter.forDerivation(reader, base, addedEdges, changes.readAttributeUpdates());
     return new SnapshotDeriver(worker, memory, base, tables, violations, columns, notes)
         .applyTables(
             router.listRoutedTables(),

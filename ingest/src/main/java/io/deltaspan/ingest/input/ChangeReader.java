@@ -30,29 +30,63 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the files of a derivation with the parsers and checks of a load, and with the columns and
  * options of the base's load.
- *
- * @param notes receives what the user should know about how the files were interpreted
  */
-public record ChangeReader(
-    Worker worker,
-    InputReader.NodeContext context,
-    LoadMemory memory,
-    BaseSnapshot base,
-    ChangeTable.Router router,
-    List<String> notes) {
+public final class ChangeReader {
   /** An added edge is an object with its endpoints, while it is routed and while it is stored. */
   public static final int BYTES_PER_ADDED_EDGE = 400;
 
   /** While it is looked up, a declared id is in up to two lists, which have spare capacity. */
   private static final int BYTES_PER_DECLARED_VERTEX = 64;
 
-  /** Returns a table for each change that has rows in the validated {@code request}. Collective. */
-  public List<ChangeTable> readTables(LoadRequest request) {
-    InputScanner.requireFinalNewlines(worker.getExchange(), request, context);
+  private final TableReader reader;
+  private final Worker worker;
+  private final LoadMemory memory;
+  private final BaseSnapshot base;
+  private final ChangeTable.Router router;
+  private final List<String> notes;
+
+  /** {@code notes} receives what the user should know about how the files were interpreted. */
+  public ChangeReader(
+      TableReader reader, BaseSnapshot base, ChangeTable.Router router, List<String> notes) {
+    this.reader = reader;
+    this.base = base;
+    this.router = router;
+    this.notes = notes;
+    worker = reader.worker;
+    memory = reader.memory;
+  }
+
+  /** Collective: reads the files of {@code --update-attributes}, if the request has any. */
+  public @Nullable ValueTable readAttributeUpdates() {
+    Change change = Change.UPDATE_ATTRIBUTES;
+    LoadRequest selected = reader.request.selectChange(change);
+    if (selected.files().isEmpty()) {
+      return null;
+    }
+    // The option may describe the new weights too.
+    LoadRequest request =
+        selected.withField(
+            "columns",
+            Stream.ofNullable(selected.columns())
+                .flatMap(List::stream)
+                .filter(entry -> entry.matches("\\s*(edge_id|row_names)\\s*=.*"))
+                .toList());
+    ColumnResolver resolver = createResolver(change, request, base.schema().columns());
+    ParsedInput input = reader.readTable(change, request, resolver, notes);
+    new ChangeValidator(base, request, resolver, input, resolver.getValues()).validateAttributes();
+    return ValueTable.collectAttributes(
+        worker.getExchange(), input, resolver.getValues(), memory.store());
+  }
+
+  /** Returns a table for each change of the edges that has rows. Collective. */
+  public List<ChangeTable> readTables() {
+    LoadRequest request = reader.request;
     List<ChangeTable> tables = new ArrayList<>();
     InputSchema schema = base.schema();
     for (Change change : Change.OF_EDGES) {
@@ -82,10 +116,12 @@ public record ChangeReader(
         switch (change) {
           case ADD_EDGES -> TableKind.EDGES;
           case UPDATE_WEIGHTS -> TableKind.WEIGHT_UPDATES;
+          case UPDATE_ATTRIBUTES -> TableKind.ATTRIBUTE_UPDATES;
           default -> TableKind.EDGE_IDS;
         };
     return new ColumnResolver(
         kind,
+        reader.request.selectColumnOption(change),
         request.columns(),
         parseOptions(change, completed),
         weighted.defaultWeight() != null,
@@ -99,30 +135,21 @@ public record ChangeReader(
     ColumnResolver resolver = createResolver(change, ownRequest, baseColumns);
     Exchange exchange = worker.getExchange();
     ValueOptions options = resolver.getValues();
-    ParsedInput input = InputReader.parseFiles(worker, request, resolver, options, context, memory);
+    ParsedInput input = reader.parseFiles(request, resolver, options);
     if (ownRequest.decimalSeparator() == null
         && Boolean.TRUE.equals(options.decimalComma())
         && hasOtherOrigin(input)) {
-      input.getOwnChunks().values().forEach(ParsedChunk::discardRows);
+      input.discardRows();
       options = parseOptions(change, request.withField("decimal_separator", null));
-      input = InputReader.parseFiles(worker, request, resolver, options, context, memory);
+      input = reader.parseFiles(request, resolver, options);
     }
-    if (change == Change.ADD_EDGES) {
-      input.validateRows(null);
-    } else {
-      input.validateChangeRows();
-    }
-    notes.addAll(input.listLayoutNotes(InputReader.MAX_NOTED_FILE_COUNT));
+    reader.validateTable(change, input, resolver, options, notes);
     if (input.getRowCount() == 0) {
       return Optional.empty();
     }
-    NotationValidator notations = new NotationValidator(input, options);
-    ChangeValidator validator =
-        new ChangeValidator(base, ownRequest, resolver.getOption(), input, notations);
+    ChangeValidator validator = new ChangeValidator(base, ownRequest, resolver, input, options);
     validator.validateDirections(change, InputReader.isOneWayExport(exchange, input));
-    input.getColumns().validateAgreement(resolver);
-    input.getColumns().validatePartitions(request, resolver, base.layout().directed());
-    notations.validateNotations(notes);
+
     validator.validateTable(change);
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
@@ -135,13 +162,13 @@ public record ChangeReader(
       collectRows(request, input, table);
     }
     table.maxWeight = Reductions.maxValue(exchange, table.maxWeight);
-    notes.add(change + " " + input.getColumns().describeColumns(options.attributes()));
+
     return Optional.of(table);
   }
 
   private ValueOptions parseOptions(Change change, LoadRequest request) {
     ValueOptions options = LoadRequestValidator.parseValueOptions(request);
-    if (change == Change.ADD_EDGES) {
+    if (change == Change.ADD_EDGES || change == Change.UPDATE_ATTRIBUTES) {
       return options.withAttributes(
           new AttributeColumns(base.columns().listAttributeNames(), false));
     }

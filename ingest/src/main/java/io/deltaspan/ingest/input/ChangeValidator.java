@@ -5,11 +5,16 @@ import static io.deltaspan.tables.values.InvalidRowException.createError;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.tables.rows.WeightReader.Notation;
-import io.deltaspan.tables.schema.ColumnOption;
+import io.deltaspan.tables.schema.AttributeColumns;
+import io.deltaspan.tables.schema.ColumnResolver;
 import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.schema.ValueOptions;
+import io.deltaspan.tables.validation.NotationValidator;
 import io.deltaspan.tables.values.InvalidRowException;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -17,23 +22,27 @@ import java.util.stream.Collectors;
  * Refuses a change table whose values may have another meaning than those of the base's input.
  *
  * @param request the user's own, without the options of the base
+ * @param values the options with which {@code input} was parsed
  */
 record ChangeValidator(
     BaseSnapshot base,
     LoadRequest request,
-    ColumnOption option,
+    ColumnResolver resolver,
     ParsedInput input,
-    NotationValidator notations) {
+    ValueOptions values) {
 
   /** A collective call. */
   void validateTable(Change change) {
     Map<ColumnRole, String> names = input.getColumns().listNames();
     requireConfirmedNames(names);
     if (change != Change.REMOVE_EDGES) {
+      NotationValidator notations = new NotationValidator(input, values, resolver.getKind());
       validateUnit(
+          notations,
           names.getOrDefault(ColumnRole.WEIGHT, names.getOrDefault(ColumnRole.REVERSE_WEIGHT, "")));
-      validateDecimalPoints();
+      validateDecimalPoints(notations);
     }
+    validateAttributes();
     if (names.containsKey(ColumnRole.DIRECTION)) {
       validateDirectionValues(names.get(ColumnRole.DIRECTION));
     }
@@ -69,8 +78,9 @@ record ChangeValidator(
                 validateAddedDirections(layout, ignoresReverseWeight);
               } else if (hasUnconfirmedReverseWeight(layout) && !ignoresReverseWeight) {
                 throw new InvalidRowException(
-                    "the base snapshot has no reverse weights; set them with --columns reverse_weight=NAME, or ignore the column %s with reverse_weight=-"
+                    "the base snapshot has no reverse weights; set them with %s reverse_weight=NAME, or ignore the column %s with reverse_weight=-"
                         .formatted(
+                            resolver.getOption().getName(),
                             InvalidRowException.quoteText(
                                 layout.getColumnName(ColumnRole.REVERSE_WEIGHT))));
               }
@@ -82,8 +92,8 @@ record ChangeValidator(
     return base.layout().directed()
         && layout.hasColumn(ColumnRole.REVERSE_WEIGHT)
         && !base.schema().columns().hasColumn(ColumnRole.REVERSE_WEIGHT)
-        && !option.isOrdered()
-        && !option.isAssigned(ColumnRole.REVERSE_WEIGHT);
+        && !resolver.getOption().isOrdered()
+        && !resolver.getOption().isAssigned(ColumnRole.REVERSE_WEIGHT);
   }
 
   /** The base's load has fixed what an update means, and that must hold for the added rows too. */
@@ -106,7 +116,7 @@ record ChangeValidator(
     if (baseHasDirection
         && !hasDirection
         && !hasReverse
-        && !option.isAssigned(ColumnRole.DIRECTION)) {
+        && !resolver.getOption().isAssigned(ColumnRole.DIRECTION)) {
       throw new InvalidRowException(
           "the input of the base snapshot had a direction column, but this file has none; add it, or make every row one-way with --columns direction=-");
     }
@@ -117,18 +127,23 @@ record ChangeValidator(
     InputSchema schema = base.schema();
     if (!schema.columns().recorded()
         && schema.maxEdgeId() == null
-        && !option.isOrdered()
+        && !resolver.getOption().isOrdered()
         && names.entrySet().stream()
-            .anyMatch(entry -> !entry.getValue().isEmpty() && !option.isAssigned(entry.getKey()))) {
+            .anyMatch(
+                entry ->
+                    !entry.getValue().isEmpty()
+                        && !resolver.getOption().isAssigned(entry.getKey()))) {
       throw createError(
-          "the base snapshot does not record the columns of its input; confirm the roles with --columns "
+          "the base snapshot does not record the columns of its input; confirm the roles with "
+              + resolver.getOption().getName()
+              + " "
               + names.entrySet().stream()
                   .map(entry -> entry.getKey().getName() + "=" + entry.getValue())
                   .collect(Collectors.joining(",")));
     }
   }
 
-  private void validateUnit(String weightName) {
+  private void validateUnit(NotationValidator notations, String weightName) {
     Optional<String> duration = notations.locateNotation(Notation.DURATION);
     if (duration.isPresent() && !base.schema().durations()) {
       throw createError(
@@ -144,7 +159,35 @@ record ChangeValidator(
     }
   }
 
-  private void validateDecimalPoints() {
+  /** Throws if an attribute may have another unit or decimal mark than in the base. Collective. */
+  void validateAttributes() {
+    AttributeColumns attributes = values.attributes();
+    List<NotationValidator> validators = NotationValidator.listForAttributes(input, values);
+    for (int attribute = 0; attribute < validators.size(); attribute++) {
+      NotationValidator notations = validators.get(attribute);
+      String name = attributes.names().get(attribute);
+      input
+          .getColumns()
+          .validateCurrency(
+              attributes, attribute, base.schema().columns().listAttributeHeaders(name));
+      boolean wereDurations =
+          Objects.requireNonNullElse(base.schema().durationAttributes(), List.of()).contains(name);
+      Optional<String> row =
+          wereDurations
+              ? notations.locatePlainNumber()
+              : notations.locateNotation(Notation.DURATION);
+      if (row.isPresent()) {
+        throw createError(
+            (wereDurations
+                    ? "%s: the %s has no unit, but its values in the base snapshot were durations; write the column as durations"
+                    : "%s: the %s is a duration, but its unit in the base snapshot is unknown; convert the column to numbers in that unit")
+                .formatted(row.get(), notations.label()));
+      }
+      validateDecimalPoints(notations);
+    }
+  }
+
+  private void validateDecimalPoints(NotationValidator notations) {
     InputSchema.Options options = base.schema().options();
     boolean mayHaveCommas =
         base.schema().ambiguousPoints()
@@ -156,8 +199,9 @@ record ChangeValidator(
     if (row.isPresent()) {
       throw createError(
           row.get()
-              + ": the weight is ambiguous, because the input of the base snapshot may have had decimal commas; pass"
-              + " --decimal-separator ',' if 1.250 means 1250, or --decimal-separator '.' if it means 1.25");
+              + ": the %s is ambiguous, because the input of the base snapshot may have had decimal commas; "
+                  .formatted(notations.label())
+              + NotationValidator.DECIMAL_SEPARATOR_REMEDY);
     }
   }
 

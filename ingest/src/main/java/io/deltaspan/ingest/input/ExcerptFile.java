@@ -2,6 +2,7 @@ package io.deltaspan.ingest.input;
 
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 
+import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadPreview.MissingRange;
 import io.deltaspan.api.LoadPreviewRequest;
 import io.deltaspan.common.DeltaspanException;
@@ -44,6 +45,10 @@ final class ExcerptFile implements FileContent {
   /** Returns the bytes for which a read has failed. */
   @Nullable MissingRange getMissingRange() {
     return missingRange;
+  }
+
+  @Nullable Change getChange() {
+    return excerpt.change();
   }
 
   long countReceivedBytes() {

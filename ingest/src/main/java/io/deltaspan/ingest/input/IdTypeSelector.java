@@ -13,6 +13,7 @@ import io.deltaspan.tables.rows.EndpointColumns.Name;
 import io.deltaspan.tables.rows.ParsedChunk;
 import io.deltaspan.tables.values.IdSpellings;
 import io.deltaspan.tables.values.IdType;
+import io.deltaspan.tables.values.Lines;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -27,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the one id type of a snapshot from the vertex ids of all workers. */
 record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<String> notes) {
-  static final String COMMENTED_ROW_CAUSE =
-      "the line may be a comment or a row that starts like one; remove the line, or quote its first field";
-
   /** An id and the file and line of its row. */
   private record Located(String line, Name name) {
     String describe() {
@@ -228,7 +226,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
 
   private NameDictionary collectNames(List<EndpointColumns> chunks, SpillStore store) {
     // Among text ids, a line such as #12,#13,5 may be a row, and must not vanish.
-    input.refuseFirstLine((_, parsed) -> parsed.getFirstCommentedRow(), COMMENTED_ROW_CAUSE);
+    input.refuseFirstLine((_, parsed) -> parsed.getFirstCommentedRow(), Lines.COMMENTED_ROW_CAUSE);
     checkMissingValues();
     NameDictionary names = NameDictionary.collectNames(worker, store, chunks);
     names.findRespelledId().ifPresent(this::reportSpellings);

@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.input;
 
+import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
@@ -8,14 +9,16 @@ import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.tables.FileContent;
 import io.deltaspan.tables.rows.ParsedChunk;
 import io.deltaspan.tables.rows.WeightReader.Notation;
 import io.deltaspan.tables.schema.BaseColumns;
-import io.deltaspan.tables.schema.ColumnResolver;
 import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.TableKind;
 import io.deltaspan.tables.schema.ValueOptions;
+import io.deltaspan.tables.validation.InputColumns;
+import io.deltaspan.tables.validation.NotationValidator;
 import io.deltaspan.tables.values.IdType;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -26,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * input makes all workers throw the same exception.
  */
 public final class InputReader {
-
-  static final int MAX_NOTED_FILE_COUNT = 5;
 
   /**
    * What a worker needs from its node, and the node of every worker of the step.
@@ -58,7 +59,7 @@ public final class InputReader {
     }
 
     /** Returns the context of the one worker that has {@code newDigester}. */
-    public NodeContext withDigester(InputDigester newDigester) {
+    public NodeContext withDigester(@Nullable InputDigester newDigester) {
       return new NodeContext(
           spillDirectory,
           uploadReader,
@@ -77,23 +78,22 @@ public final class InputReader {
     Exchange exchange = worker.getExchange();
     LoadRequest request = wholeRequest.selectChange(null);
     ValueOptions options = LoadRequestValidator.parseValueOptions(request);
-    InputScanner.requireFinalNewlines(exchange, request, context);
-    ColumnResolver resolver = new ColumnResolver(request.columns(), options);
-    ParsedInput input = parseFiles(worker, request, resolver, options, context, memory);
-    input.validateRows(request.expectedEdgeCount());
-    input.requireRows();
+    TableReader reader = new TableReader(worker, context, memory, wholeRequest);
+    List<String> notes = new ArrayList<>();
+    ParsedInput input =
+        reader.readTable(null, request, LoadRequestValidator.createEdgeResolver(request), notes);
+    input.requireRows(request.expectedEdgeCount());
     InputColumns columns = input.getColumns();
-    columns.validateAgreement(resolver);
     memory.reserveCapacity(0, input.getRowCount());
     boolean directed = input.resolveDirected(request.directed());
-    columns.validatePartitions(request, resolver, directed);
     if (columns.hasEdgeIds()) {
       new EdgeIdValidator(exchange, input).validateUniqueness();
     }
-    List<String> notes = input.listLayoutNotes(MAX_NOTED_FILE_COUNT);
-    NotationValidator notations = new NotationValidator(input, options);
-    notations.validateNotations(notes);
-    boolean hasDurations = notations.locateNotation(Notation.DURATION).isPresent();
+    boolean hasDurations =
+        new NotationValidator(input, options, TableKind.EDGES)
+            .locateNotation(Notation.DURATION)
+            .isPresent();
+    List<String> durationAttributes = ValueTable.listDurationAttributes(input, options);
     boolean hasDecimalCommas =
         Reductions.matchAny(
             exchange,
@@ -109,6 +109,11 @@ public final class InputReader {
         new IdTypeSelector(worker, input, IdType.parse(request.idType()), notes)
             .convertIds(Boolean.TRUE.equals(request.normalizeIds()), memory.store());
 
+    if (reader.hasSkippedRow() && wholeRequest.hasChange(Change.SET_VERTICES)) {
+      // The option may be meant for the vertices, which are read after the edges' checkpoint.
+      ValueTable.parseVertices(reader.withoutDigester(), names != null, new ArrayList<>())
+          .discardRows();
+    }
     VertexRange declaredVertices =
         new DeclaredVertices(exchange, input).selectRange(names != null, () -> false, notes);
     boolean marksOnlyVertices = marksOnlyVertices(exchange, input);
@@ -123,14 +128,15 @@ public final class InputReader {
       format = WeightFormatSelector.selectExactSums(exchange, span, notes);
     }
     EdgeBalancer.balanceEdges(exchange, rows.chunks(), memory.store());
-    notes.add(columns.describeColumns(options.attributes()));
+
     InputSchema schema =
         new InputSchema(
             marksOnlyVertices ? baseColumns.removeRole(ColumnRole.REVERSE_WEIGHT) : baseColumns,
             InputSchema.Options.fromRequest(request),
             hasDurations,
             hasDecimalCommas,
-            rows.maxEdgeId());
+            rows.maxEdgeId(),
+            attributes == null ? null : durationAttributes);
     return new LoadedEdges(
         rows.chunks(),
         rows.skippedRows(),
@@ -160,44 +166,5 @@ public final class InputReader {
     return input.getColumns().areExports()
         && input.getColumns().listNames().containsKey(ColumnRole.REVERSE_WEIGHT)
         && !Reductions.matchAny(exchange, chunks.stream().anyMatch(ParsedChunk::hasReverseValues));
-  }
-
-  static ParsedInput parseFiles(
-      Worker worker,
-      LoadRequest request,
-      ColumnResolver resolver,
-      ValueOptions options,
-      NodeContext context,
-      LoadMemory memory) {
-    List<SourceFile> sources =
-        new ImportListing(worker.getExchange(), request, context).listFiles();
-    List<FileContent> files = sources.stream().map(file -> file.openContent(context)).toList();
-    InputDigester digester = context.digester();
-    List<InputDigester.RangeListener> listeners =
-        digester == null ? List.of() : sources.stream().map(digester::createListener).toList();
-    try (FileInspector inspector =
-        new FileInspector(
-            worker,
-            context.spillDirectory(),
-            new FileReaders(context.nodeIdOfRank()),
-            LoadRequestValidator.createSchemaResolver(request, resolver))) {
-      InputPlan plan =
-          new InputPlan(
-              files, inspector.inspectFiles(files), context.nodeIdOfRank(), memory.budgetBytes());
-      try (ChunkReader reader = new ChunkReader(plan, inspector, options, listeners)) {
-        ParsedInput input = new ParallelParser(worker, plan, reader, memory).parseInput();
-        // The first weight with a decimal comma may lie beyond the head of its file.
-        List<Integer> commaFileIndexes = input.findFilesWithLateDecimalCommas();
-        if (!commaFileIndexes.isEmpty()) {
-          commaFileIndexes.forEach(plan::markDecimalComma);
-          input.getOwnChunks().values().forEach(ParsedChunk::discardRows);
-          input = new ParallelParser(worker, plan, reader, memory).parseInput();
-        }
-        // A part that changed after it was read shows that the others may be of either version.
-        var _ = new ImportListing(worker.getExchange(), request, context).listFiles();
-        InputScanner.requireDecodedNewlines(request, input);
-        return input;
-      }
-    }
   }
 }

@@ -21,13 +21,25 @@ import org.jspecify.annotations.Nullable;
  * @param ambiguousPoints whether a weight such as 1.250 needs {@code --decimal-separator}, because
  *     the input had, or may have had, decimal commas
  * @param maxEdgeId at least the id of each skipped row and each removed edge, or null if unknown
+ * @param durationAttributes the attributes that were durations; null without attributes, or if that
+ *     was not recorded
  */
 public record InputSchema(
     BaseColumns columns,
     @Nullable Options options,
     boolean durations,
     boolean ambiguousPoints,
-    @Nullable Long maxEdgeId) {
+    @Nullable Long maxEdgeId,
+    @Nullable List<String> durationAttributes) {
+  /** Creates the schema of a snapshot without attributes. */
+  public InputSchema(
+      BaseColumns columns,
+      @Nullable Options options,
+      boolean durations,
+      boolean ambiguousPoints,
+      @Nullable Long maxEdgeId) {
+    this(columns, options, durations, ambiguousPoints, maxEdgeId, null);
+  }
 
   /** The options of a {@link LoadRequest} that decide what a value means. */
   public record Options(
@@ -107,11 +119,17 @@ public record InputSchema(
         options,
         durations,
         ambiguousPoints,
-        maxEdgeId);
+        maxEdgeId,
+        durationAttributes);
   }
 
   public InputSchema withMaxEdgeId(long edgeId) {
     return new InputSchema(
-        columns, options, durations, ambiguousPoints, maxEdgeId == null ? null : edgeId);
+        columns,
+        options,
+        durations,
+        ambiguousPoints,
+        maxEdgeId == null ? null : edgeId,
+        durationAttributes);
   }
 }

@@ -2,6 +2,7 @@ package io.deltaspan.ingest.input;
 
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 
+import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadPreview;
 import io.deltaspan.api.LoadPreviewRequest;
 import io.deltaspan.api.LoadRequest;
@@ -16,6 +17,7 @@ import io.deltaspan.tables.rows.EndpointColumns;
 import io.deltaspan.tables.rows.ParsedChunk;
 import io.deltaspan.tables.rows.ParsedRows;
 import io.deltaspan.tables.rows.WeightRange;
+import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.ColumnNames;
 import io.deltaspan.tables.schema.ColumnResolver;
 import io.deltaspan.tables.schema.FileLayout;
@@ -23,8 +25,12 @@ import io.deltaspan.tables.schema.FileLayout.Dialect;
 import io.deltaspan.tables.schema.HeadLine;
 import io.deltaspan.tables.schema.InputNote;
 import io.deltaspan.tables.schema.SchemaResolver;
+import io.deltaspan.tables.schema.TableKind;
 import io.deltaspan.tables.schema.ValueOptions;
 import io.deltaspan.tables.text.ChunkParser;
+import io.deltaspan.tables.validation.LocalTable;
+import io.deltaspan.tables.validation.ParsedTable;
+import io.deltaspan.tables.validation.TableValidator;
 import io.deltaspan.tables.values.IdType;
 import io.deltaspan.tables.values.Lines;
 import java.nio.ByteBuffer;
@@ -39,7 +45,10 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the start of a load's first files with the resolver and the parsers of the load. */
+/**
+ * Reads the start of the first files of each table of a load, with the resolver and the parsers of
+ * the load.
+ */
 public final class LoadPreviewer {
   private static final int MAX_FILE_COUNT = 3;
   private static final int MAX_EDGE_COUNT = 10;
@@ -78,10 +87,10 @@ public final class LoadPreviewer {
     }
   }
 
-  private final LoadRequest request;
   private final IdType idType;
   private final ValueOptions options;
-  private final List<InputColumns.Part> parts = new ArrayList<>();
+  private final LocalTable table = new LocalTable();
+  private final TableValidator validator;
 
   /** The first row that has each count of text ids. */
   private final Map<Integer, String> rowsByTextCount = new HashMap<>();
@@ -89,63 +98,91 @@ public final class LoadPreviewer {
   private @Nullable String firstCommentedRow;
   private boolean hasTextIds;
   private int wholeFileCount;
+  private long sentBytes;
 
   private final List<LoadPreview.File> previews = new ArrayList<>();
   private SchemaResolver resolver;
 
-  private LoadPreviewer(LoadRequest request) {
-    this.request = request;
+  private LoadPreviewer(
+      LoadRequest request, ColumnResolver columns, TableValidator.Options tableOptions) {
     idType = IdType.parse(request.idType());
-    options = LoadRequestValidator.parseValueOptions(request);
+    options = columns.getValues();
+    validator = new TableValidator(table, columns, options, tableOptions);
     resolver =
-        LoadRequestValidator.createSchemaResolver(
-            request, new ColumnResolver(request.columns(), options));
+        tableOptions
+            .skipLines()
+            .createResolver(columns, 1, Boolean.TRUE.equals(request.ignoreFirstThruNode()));
   }
 
   /** Throws the error that the load would report for the start of these files. */
   public static LoadPreview previewLoad(LoadPreviewRequest request, ImportDirectories imports) {
-    List<? extends FileContent> files = openFiles(request, imports);
-    LoadPreviewer previewer = new LoadPreviewer(request.load());
-    long sentBytes = 0;
+    List<? extends FileContent> edgeFiles = openFiles(request, null, imports);
+    List<? extends FileContent> vertexFiles = openFiles(request, Change.SET_VERTICES, imports);
+    int fileCount = edgeFiles.size() + vertexFiles.size();
+    LoadRequest load = request.load();
+    TableValidator.Options tableOptions = LoadRequestValidator.createTableOptions(load, fileCount);
+    LoadPreviewer edges =
+        new LoadPreviewer(load, LoadRequestValidator.createEdgeResolver(load), tableOptions);
+    LoadPreview.MissingRange range = edges.previewFiles(edgeFiles);
+    List<LoadPreview.File> previews = new ArrayList<>(edges.previews);
+    if (range == null && !vertexFiles.isEmpty()) {
+      LoadPreviewer vertices =
+          new LoadPreviewer(
+              load,
+              LoadRequestValidator.createVertexResolver(
+                  load, edges.hasTextIds || edges.idType == IdType.TEXT),
+              tableOptions);
+      vertices.sentBytes = edges.sentBytes;
+      range = vertices.previewFiles(vertexFiles);
+      previews.addAll(vertices.previews);
+    }
+    return new LoadPreview(fileCount, range == null ? previews : List.of(), range);
+  }
+
+  /** Reads and validates the first files, or returns the bytes that it lacks for that. */
+  private LoadPreview.@Nullable MissingRange previewFiles(List<? extends FileContent> files) {
     for (FileContent file :
         files.stream().filter(each -> each.getSizeBytes() > 0).limit(MAX_FILE_COUNT).toList()) {
       sentBytes += file instanceof ExcerptFile excerpt ? excerpt.countReceivedBytes() : 0;
       try {
-        previewer.previewFile(file);
+        previewFile(file);
       } catch (DeltaspanException failure) {
         LoadPreview.MissingRange range =
             file instanceof ExcerptFile excerpt ? excerpt.getMissingRange() : null;
         if (range != null && sentBytes + range.sizeBytes() <= MAX_EXCERPT_BYTES) {
-          return new LoadPreview(files.size(), List.of(), range);
+          return range;
         } else if (range == null && failure.getCode() != ErrorCode.TOO_LARGE) {
           throw failure;
-        } else if (previewer.previews.isEmpty()) {
+        } else if (previews.isEmpty()) {
           throw createSizeError(file);
         }
         break;
       }
     }
-    previewer.validateFiles(files);
-    return new LoadPreview(files.size(), previewer.previews, null);
+    validateFiles(files);
+    return null;
   }
 
   /** Compares the files that were read. A row that was not read may settle their id type. */
   private void validateFiles(List<? extends FileContent> files) {
     boolean isWhole =
         wholeFileCount == files.stream().filter(file -> file.getSizeBytes() > 0).count();
-    if (isWhole && parts.stream().noneMatch(InputColumns.Part::hasRows)) {
+    if (isWhole) {
+      var _ = validator.validateTable("");
+    } else {
+      var _ = validator.validateColumns();
+    }
+    if (validator.columns().getKind() != TableKind.EDGES) {
+      return;
+    }
+    if (isWhole && table.getParts().stream().noneMatch(ParsedTable.Part::hasRows)) {
       throw ParsedInput.createEmptyError(files.size() == 1 ? files.getFirst().getName() : null);
     }
-    InputColumns columns = new InputColumns(parts);
-    columns.validateLayouts(layout -> options.attributes().validateHeader(layout.header(), true));
-    columns.validateAgreement(resolver.columns());
-    columns.validatePartitions(
-        request, resolver.columns(), !Boolean.FALSE.equals(request.directed()));
     if (isWhole && hasTextIds) {
       IdTypeSelector.refuseStrayRows(count -> Optional.ofNullable(rowsByTextCount.get(count)));
     }
     if (firstCommentedRow != null && (hasTextIds || idType == IdType.TEXT)) {
-      throw createError(firstCommentedRow + ": " + IdTypeSelector.COMMENTED_ROW_CAUSE);
+      throw createError(firstCommentedRow + ": " + Lines.COMMENTED_ROW_CAUSE);
     }
   }
 
@@ -157,7 +194,7 @@ public final class LoadPreviewer {
   }
 
   private static List<? extends FileContent> openFiles(
-      LoadPreviewRequest request, ImportDirectories imports) {
+      LoadPreviewRequest request, @Nullable Change change, ImportDirectories imports) {
     LoadRequest load = request.load();
     List<LoadPreviewRequest.Excerpt> excerpts = request.excerpts();
     LoadRequestValidator.requireInput(
@@ -166,13 +203,14 @@ public final class LoadPreviewer {
       LoadRequestValidator.validateOptions(load);
       return IntStream.range(0, excerpts.size())
           .mapToObj(index -> new ExcerptFile(index, excerpts.get(index)))
+          .filter(file -> file.getChange() == change)
           .toList();
     }
     var _ = LoadRequestValidator.validateRequest(load, imports);
     LoadRequestValidator.requireInput(
         load.files().stream().allMatch(file -> file.chunks() == null),
         "a preview takes excerpts instead of uploaded chunks");
-    return SourceFile.listFiles(load.selectChange(null), imports).stream()
+    return SourceFile.listFiles(load.selectChange(change), imports).stream()
         .map(file -> new ImportedFile(file, imports))
         .toList();
   }
@@ -240,13 +278,21 @@ public final class LoadPreviewer {
                 index ->
                     new LoadPreview.Column(
                         layout.header().isEmpty() ? null : layout.header().get(index),
-                        layout.isAttribute(index, options.attributes())
-                            ? "attribute"
-                            : layout.roles().get(index).getName()))
+                        describeRole(layout, index)))
             .toList(),
         skippedLines,
         edges,
         layout.formatNotes(file.getName()));
+  }
+
+  private String describeRole(FileLayout layout, int index) {
+    AttributeColumns attributes = options.attributes();
+    if (!layout.isAttribute(index, attributes)) {
+      return layout.kind().getLabel(layout.roles().get(index));
+    }
+    int axis =
+        Arrays.stream(attributes.findColumns(layout.header())).boxed().toList().indexOf(index);
+    return attributes.areCoordinates() ? attributes.getLabel(axis) : "attribute";
   }
 
   private static LoadPreview.SkippedLine describeLine(HeadLine line, FileLayout layout) {
@@ -270,20 +316,16 @@ public final class LoadPreviewer {
 
   /** Validates {@code chunk}, records it for {@link #validateFiles}, and converts its ids. */
   private void inspectRows(FileContent file, FileLayout layout, ParsedChunk chunk) {
-    if (chunk.getError() != null) {
-      throw ParsedInput.createRowError(file.getName(), layout, 0, chunk);
-    }
+    table.addPart(file.getName(), layout, false);
+    table.addChunk(chunk);
+    validator.validateRows();
     IntFunction<String> locator =
         row -> layout.describeLine(file.getName(), chunk.getLineIndex(row));
-    if (chunk.endsInsideRow() && !Boolean.TRUE.equals(request.allowMissingNewline())) {
-      throw createError(
-          locator.apply(chunk.getRowCount() - 1) + ": " + InputScanner.MISSING_NEWLINE_CAUSE);
-    }
     if (firstCommentedRow == null && chunk.getFirstCommentedRow().isPresent()) {
       firstCommentedRow =
           layout.describeLine(file.getName(), chunk.getFirstCommentedRow().getAsInt());
     }
-    parts.add(new InputColumns.Part(file.getName(), layout, chunk.getRowCount() > 0));
+
     EndpointColumns endpoints = chunk.getEndpoints();
     IntStream.rangeClosed(0, 2)
         .forEach(
@@ -300,6 +342,9 @@ public final class LoadPreviewer {
 
   private List<LoadPreview.Edge> listEdges(FileContent file, FileLayout layout, ParsedChunk chunk) {
     inspectRows(file, layout, chunk);
+    if (layout.kind() != TableKind.EDGES) {
+      return List.of();
+    }
     WeightRange range = chunk.getWeightRange();
     WeightFormat format =
         range.fitsFixedPoint(options.weights(), 1)

@@ -7,9 +7,11 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.ColumnResolver;
-import io.deltaspan.tables.schema.PointColumnResolver;
-import io.deltaspan.tables.schema.SchemaResolver;
+import io.deltaspan.tables.schema.NamedColumnResolver;
+import io.deltaspan.tables.schema.TableKind;
 import io.deltaspan.tables.schema.ValueOptions;
+import io.deltaspan.tables.validation.SkipLinesOption;
+import io.deltaspan.tables.validation.TableValidator;
 import io.deltaspan.tables.values.IdType;
 import io.deltaspan.tables.values.WeightOptions;
 import java.util.List;
@@ -67,7 +69,7 @@ public final class LoadRequestValidator {
       requireInput(
           request.updateColumns() == null && request.removeColumns() == null,
           "update_columns and remove_columns need a base");
-      var _ = new ColumnResolver(request.columns(), parseValueOptions(request));
+      var _ = createEdgeResolver(request);
     } else {
       requireInput(
           request.directed() == null
@@ -79,9 +81,9 @@ public final class LoadRequestValidator {
     requireInput(
         request.expectedEdgeCount() == null || request.expectedEdgeCount() >= 0,
         "--expected-edge-count must not be negative");
-    var _ = createSchemaResolver(request, new ColumnResolver(null, ValueOptions.DEFAULT));
+    var _ = createTableOptions(request, 1);
     var _ = IdType.parse(request.idType());
-    var _ = PointColumnResolver.forVertices(request.vertexColumns());
+    var _ = createVertexResolver(request, false);
     requireInput(
         request.base() == null || request.attributes() == null,
         "a derived snapshot has the attributes of its base, and takes no attributes");
@@ -110,12 +112,26 @@ public final class LoadRequestValidator {
         .withAttributes(AttributeColumns.parse(request.attributes()));
   }
 
-  static SchemaResolver createSchemaResolver(LoadRequest request, ColumnResolver columns) {
-    return new SchemaResolver(
-        columns,
-        Objects.requireNonNullElse(request.skipLines(), 0),
-        Boolean.TRUE.equals(request.ignoreFirstThruNode()),
-        null);
+  static ColumnResolver createEdgeResolver(LoadRequest request) {
+    return new ColumnResolver(
+        request.columns(), parseValueOptions(request), !Boolean.FALSE.equals(request.directed()));
+  }
+
+  static ColumnResolver createVertexResolver(LoadRequest request, boolean hasTextIds) {
+    return NamedColumnResolver.create(
+        TableKind.VERTICES,
+        request.vertexColumns(),
+        ValueOptions.withoutWeights(Boolean.TRUE.equals(request.keepTotals())),
+        false,
+        () -> hasTextIds);
+  }
+
+  /** Returns the options for all tables of {@code request}, which has {@code fileCount} files. */
+  static TableValidator.Options createTableOptions(LoadRequest request, int fileCount) {
+    return new TableValidator.Options(
+        new SkipLinesOption(Objects.requireNonNullElse(request.skipLines(), 0), fileCount > 1),
+        Boolean.TRUE.equals(request.allowMissingNewline()),
+        Boolean.TRUE.equals(request.allPartitions()));
   }
 
   static void requireInput(boolean condition, String message) {

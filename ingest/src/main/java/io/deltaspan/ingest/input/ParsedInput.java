@@ -6,7 +6,6 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Collectives.Proposal;
-import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.tables.FileContent;
@@ -15,7 +14,8 @@ import io.deltaspan.tables.rows.WeightReader;
 import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.FileLayout;
 import io.deltaspan.tables.schema.FileLayout.Dialect;
-import io.deltaspan.tables.values.InvalidRowException;
+import io.deltaspan.tables.validation.InputColumns;
+import io.deltaspan.tables.validation.ParsedTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -31,8 +32,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's parsed chunks, with their row and line positions in the whole input. */
-final class ParsedInput {
-  private static final int MAX_TITLE_COUNT = 5;
+final class ParsedInput implements ParsedTable {
 
   /** Finds the index of a row, or of a line, in one chunk. */
   interface Finder extends BiFunction<Chunk, ParsedChunk, OptionalInt> {}
@@ -48,6 +48,7 @@ final class ParsedInput {
   private final long[] rowOffsets;
   private final long[] lineOffsets;
   private final long parseRate;
+  private List<Part> parts;
 
   /** A collective call. {@code ownChunks} iterates in the order of the input. */
   ParsedInput(
@@ -66,6 +67,35 @@ final class ParsedInput {
             .skip(chunkCount)
             .map(offset -> offset - offsets[chunkCount])
             .toArray();
+    parts = listParts(Set.of());
+  }
+
+  void markPipes(Set<String> pipeNames) {
+    parts = listParts(pipeNames);
+  }
+
+  /** A compressor in a pipe ends normally after a failed writer, and pzstd cuts frames anywhere. */
+  private List<Part> listParts(Set<String> pipeNames) {
+    return IntStream.range(0, plan.getFileCount())
+        .mapToObj(
+            index -> {
+              String name = plan.getFile(index).getName();
+              return new Part(
+                  name,
+                  plan.getLayout(index),
+                  countRowsOfFile(index),
+                  pipeNames.contains(name) || plan.getInspection(index).isParallelZstd());
+            })
+        .toList();
+  }
+
+  @Override
+  public List<Part> getParts() {
+    return parts;
+  }
+
+  void discardRows() {
+    ownChunks.values().forEach(ParsedChunk::discardRows);
   }
 
   Map<Chunk, ParsedChunk> getOwnChunks() {
@@ -82,10 +112,6 @@ final class ParsedInput {
 
   int getChunkCount() {
     return plan.getChunks().size();
-  }
-
-  boolean isParallelZstd(Chunk chunk) {
-    return plan.getInspection(chunk.fileIndex()).isParallelZstd();
   }
 
   FileContent getFile(Chunk chunk) {
@@ -157,18 +183,32 @@ final class ParsedInput {
   }
 
   private Optional<String> locateFirstLine(Finder finder) {
-    List<Proposal<String>> lines = new ArrayList<>();
-    ownChunks.forEach(
+    return selectFirst(
         (chunk, parsed) ->
-            finder
-                .apply(chunk, parsed)
-                .ifPresent(
-                    line -> lines.add(new Proposal<>(chunk.index(), describeLine(chunk, line)))));
-    return Collectives.selectFirst(exchange, lines, String.class).map(Proposal::value);
+            finder.apply(chunk, parsed).stream()
+                .mapToObj(line -> describeLine(chunk, line))
+                .findAny());
   }
 
-  /** Returns, for each file, the largest non-negative value of any of its chunks. Collective. */
-  long[] findMaxByFile(ToIntFunction<ParsedChunk> measure) {
+  @Override
+  public Optional<String> findFirst(ChunkInspector inspector) {
+    return selectFirst(
+        (chunk, parsed) ->
+            inspector.inspectChunk(chunk.fileIndex(), countLinesBefore(chunk), parsed));
+  }
+
+  private Optional<String> selectFirst(BiFunction<Chunk, ParsedChunk, Optional<String>> inspector) {
+    List<Proposal<String>> findings = new ArrayList<>();
+    ownChunks.forEach(
+        (chunk, parsed) ->
+            inspector
+                .apply(chunk, parsed)
+                .ifPresent(finding -> findings.add(new Proposal<>(chunk.index(), finding))));
+    return Collectives.selectFirst(exchange, findings, String.class).map(Proposal::value);
+  }
+
+  @Override
+  public long[] findMaxByFile(ToIntFunction<ParsedChunk> measure) {
     long[] own = new long[getFileCount()];
     ownChunks.forEach(
         (chunk, parsed) ->
@@ -185,85 +225,6 @@ final class ParsedInput {
   /** Counts the lines of a chunk's file between the preamble and the chunk. */
   private long countLinesBefore(Chunk chunk) {
     return lineOffsets[chunk.index()] - lineOffsets[plan.getFirstChunkIndex(chunk.fileIndex())];
-  }
-
-  /** Throws, on all workers, for the first bad row or truncated file. */
-  void validateRows(@Nullable Long expectedRowCount) {
-    DeferredFailures failures = new DeferredFailures(exchange);
-    ownChunks.forEach(
-        (chunk, parsed) -> {
-          if (parsed.getError() != null) {
-            failures.addFailure(
-                chunk.index(),
-                createRowError(
-                    getFile(chunk).getName(), getLayout(chunk), countLinesBefore(chunk), parsed));
-          }
-        });
-    failures.throwFirstFailure();
-    for (int fileIndex = 0; fileIndex < plan.getFileCount(); fileIndex++) {
-      FileLayout layout = plan.getLayout(fileIndex);
-      long rowCount = countRowsOfFile(fileIndex);
-      if (layout.declaredEdgeCount() != FileLayout.UNDECLARED
-          && layout.declaredEdgeCount() != rowCount) {
-        String name = plan.getFile(fileIndex).getName();
-        throw createError(
-            "%s: the file declares %d edges, but has %d"
-                .formatted(
-                    layout.isGraphFormat()
-                        ? InvalidRowException.describeLine(name, layout.preambleLineCount())
-                        : name,
-                    layout.declaredEdgeCount(),
-                    rowCount));
-      }
-    }
-    if (expectedRowCount != null && expectedRowCount != getRowCount()) {
-      throw createError(
-          "the input has %d data rows, but --expected-edge-count is %d"
-              .formatted(getRowCount(), expectedRowCount));
-    }
-  }
-
-  /** Also rewords the errors of the parsers, which assume an edge list. */
-  void validateRows(String pattern, String replacement) {
-    try {
-      validateRows(null);
-    } catch (DeltaspanException failure) {
-      throw new DeltaspanException(
-          failure.getCode(),
-          String.valueOf(failure.getMessage()).replaceFirst(pattern, replacement),
-          failure);
-    }
-  }
-
-  /** Validates a table that, unlike an edge list, cannot do without its id column. */
-  void validateChangeRows() {
-    validateRows("; to number the edges by row.*", "");
-  }
-
-  /**
-   * Returns the error at which {@code parsed} stopped. It starts {@code lineOffset} lines after the
-   * preamble.
-   */
-  static DeltaspanException createRowError(
-      String fileName, FileLayout layout, long lineOffset, ParsedChunk parsed) {
-    long lineIndex = lineOffset + parsed.getLineCount();
-    String message = layout.describeLine(fileName, lineIndex) + ": " + parsed.getError();
-    // The first row may be a title, a row of units or an underline, which no rule skips.
-    // Without a header, an earlier title may have passed as a row of text ids.
-    boolean mayPrecedeRows =
-        parsed.getRowCount() == 0
-            || (layout.header().isEmpty()
-                && parsed.getRowCount() < MAX_TITLE_COUNT
-                && parsed.getEndpoints().findRowWithTextCount(0).isEmpty());
-    if (lineOffset == 0 && mayPrecedeRows && layout.dialect() == Dialect.EDGE_LIST) {
-      message +=
-          "; if the line is above the %s, pass --skip-lines %d%s"
-              .formatted(
-                  layout.header().isEmpty() ? "table" : "rows",
-                  layout.preambleLineCount() + lineIndex + 1,
-                  layout.header().isEmpty() ? "" : " and the roles in order with --columns");
-    }
-    return createError(message);
   }
 
   /** Returns the text files in which a weight failed for its decimal comma. A collective call. */
@@ -283,7 +244,13 @@ final class ParsedInput {
         == rowOffsets[plan.getFirstChunkIndex(chunk.fileIndex() + 1)];
   }
 
-  void requireRows() {
+  /** Throws if the edge lists have no rows, or other than {@code expectedRowCount}. */
+  void requireRows(@Nullable Long expectedRowCount) {
+    if (expectedRowCount != null && expectedRowCount != getRowCount()) {
+      throw createError(
+          "the input has %d data rows, but --expected-edge-count is %d"
+              .formatted(getRowCount(), expectedRowCount));
+    }
     if (getRowCount() == 0) {
       throw createEmptyError(plan.getFileCount() == 1 ? plan.getFile(0).getName() : null);
     }
@@ -295,15 +262,7 @@ final class ParsedInput {
   }
 
   InputColumns getColumns() {
-    return new InputColumns(
-        IntStream.range(0, plan.getFileCount())
-            .mapToObj(
-                fileIndex ->
-                    new InputColumns.Part(
-                        plan.getFile(fileIndex).getName(),
-                        plan.getLayout(fileIndex),
-                        countRowsOfFile(fileIndex) > 0))
-            .toList());
+    return new InputColumns(parts);
   }
 
   /** Returns the {@code requested} direction, or else the files' own. */
@@ -332,21 +291,6 @@ final class ParsedInput {
       throw createError(directed.get() + " is directed, but " + symmetric.get() + " is undirected");
     }
     return directed.isPresent();
-  }
-
-  /** Returns the layout notes of the first few files that have any. */
-  List<String> listLayoutNotes(int maxFileCount) {
-    List<List<String>> notesByFile =
-        IntStream.range(0, plan.getFileCount())
-            .mapToObj(index -> plan.getLayout(index).formatNotes(plan.getFile(index).getName()))
-            .filter(notes -> !notes.isEmpty())
-            .toList();
-    List<String> notes = new ArrayList<>();
-    notesByFile.stream().limit(maxFileCount).forEach(notes::addAll);
-    if (notesByFile.size() > maxFileCount) {
-      notes.add("further files have notes on their titles or headers");
-    }
-    return notes;
   }
 
   /** Returns the name of the first file with rows whose layout satisfies {@code condition}. */

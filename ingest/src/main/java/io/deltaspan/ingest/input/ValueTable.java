@@ -6,22 +6,19 @@ import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.ingest.input.ParsedInput.KeyedChunk;
-import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.rows.EndpointColumns;
 import io.deltaspan.tables.rows.WeightReader;
 import io.deltaspan.tables.schema.AttributeColumns;
-import io.deltaspan.tables.schema.ColumnResolver;
 import io.deltaspan.tables.schema.ColumnRole;
-import io.deltaspan.tables.schema.PointColumnResolver;
-import io.deltaspan.tables.schema.TableKind;
 import io.deltaspan.tables.schema.ValueOptions;
+import io.deltaspan.tables.validation.NotationValidator;
 import io.deltaspan.tables.values.IdType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,31 +55,23 @@ public final class ValueTable {
       Exchange exchange, ParsedInput input, ValueOptions options, SpillStore store) {
     return options.attributes().names().isEmpty()
         ? null
-        : collectAttributes(exchange, input, options, store, true);
+        : collectAttributes(exchange, input, options, store);
   }
 
-  private static ValueTable collectAttributes(
-      Exchange exchange,
-      ParsedInput input,
-      ValueOptions options,
-      SpillStore store,
-      boolean needsAll) {
+  /** Collective: returns the names of the attributes whose columns hold durations. */
+  static List<String> listDurationAttributes(ParsedInput input, ValueOptions options) {
+    List<NotationValidator> validators = NotationValidator.listForAttributes(input, options);
+    return IntStream.range(0, validators.size())
+        .filter(
+            index ->
+                validators.get(index).locateNotation(WeightReader.Notation.DURATION).isPresent())
+        .mapToObj(options.attributes().names()::get)
+        .toList();
+  }
+
+  static ValueTable collectAttributes(
+      Exchange exchange, ParsedInput input, ValueOptions options, SpillStore store) {
     AttributeColumns attributes = options.attributes();
-    input
-        .getColumns()
-        .validateLayouts(layout -> attributes.validateHeader(layout.header(), needsAll));
-    for (int index = 0; index < attributes.names().size(); index++) {
-      int attribute = index;
-      new NotationValidator(
-              input,
-              options,
-              attributes.getLabel(attribute),
-              parsed ->
-                  parsed.getAttributeColumns()[attribute] == AttributeColumns.NO_COLUMN
-                      ? List.of()
-                      : List.of(parsed.getAttributeReaders().get(attribute)))
-          .validateNotations(new ArrayList<>());
-    }
     ValueTable table = new ValueTable(exchange, input, attributes);
     boolean hasIds = input.getColumns().hasEdgeIds();
     input
@@ -104,61 +93,26 @@ public final class ValueTable {
     return table;
   }
 
-  /** Collective: reads the files of {@code --update-attributes}, if {@code request} has any. */
-  public static @Nullable ValueTable readUpdates(
-      Worker worker,
-      LoadRequest request,
-      BaseSnapshot base,
-      InputReader.NodeContext context,
-      LoadMemory memory) {
-    LoadRequest selected = request.selectChange(Change.UPDATE_ATTRIBUTES);
-    if (selected.files().isEmpty()) {
-      return null;
-    }
-    ValueOptions options =
-        LoadRequestValidator.parseValueOptions(
-                base.schema().completeRequest(selected, Change.UPDATE_ATTRIBUTES))
-            .withAttributes(new AttributeColumns(base.columns().listAttributeNames(), false));
-    List<String> idColumn =
-        Stream.ofNullable(selected.columns())
-            .flatMap(List::stream)
-            .filter(entry -> entry.matches("\\s*edge_id\\s*=.*"))
-            .toList();
-    ColumnResolver resolver =
-        new ColumnResolver(
-            TableKind.EDGE_IDS,
-            idColumn,
-            options,
-            false,
-            base.schema().columns(),
-            base.layout().directed());
-    ParsedInput input =
-        InputReader.parseFiles(worker, selected, resolver, options, context, memory);
-    input.validateChangeRows();
-    return collectAttributes(worker.getExchange(), input, options, memory.store(), false);
+  static ParsedInput parseVertices(TableReader reader, boolean hasTextIds, List<String> notes) {
+    return reader.readTable(
+        Change.SET_VERTICES,
+        reader.request.selectChange(Change.SET_VERTICES),
+        LoadRequestValidator.createVertexResolver(reader.request, hasTextIds),
+        notes);
   }
 
   /**
-   * Collective: reads the files of {@code --vertices}, if {@code request} has any.
+   * Collective: reads the files of {@code --vertices}, if the request has any.
    *
    * @param textSeed that of the snapshot's {@code TextIds}, or null for integer ids
    */
   public static @Nullable ValueTable readVertices(
-      Worker worker,
-      LoadRequest request,
-      @Nullable Integer textSeed,
-      InputReader.NodeContext context,
-      LoadMemory memory) {
-    // The lines above the edge lists' tables say nothing about these files.
-    LoadRequest selected = request.selectChange(Change.SET_VERTICES).withField("skip_lines", null);
-    if (selected.files().isEmpty()) {
+      TableReader reader, @Nullable Integer textSeed, List<String> notes) {
+    LoadRequest request = reader.request;
+    if (!request.hasChange(Change.SET_VERTICES)) {
       return null;
     }
-    InputScanner.requireFinalNewlines(worker.getExchange(), selected, context);
-    ColumnResolver resolver = PointColumnResolver.forVertices(selected.columns());
-    ParsedInput input =
-        InputReader.parseFiles(worker, selected, resolver, resolver.getValues(), context, memory);
-    input.validateRows("(?<=: |the )source\\b", "vertex");
+    ParsedInput input = parseVertices(reader, textSeed != null, notes);
     boolean anyNotation = IdType.parse(request.idType()) == IdType.INTEGER;
     if (textSeed == null) {
       input.refuseFirstRow(
@@ -169,7 +123,8 @@ public final class ValueTable {
           "the vertex id is not an integer in plain digits, as those of the edges are");
     }
     ValueTable table =
-        new ValueTable(worker.getExchange(), input, resolver.getValues().attributes());
+        new ValueTable(
+            reader.worker.getExchange(), input, new AttributeColumns(AttributeColumns.AXES, true));
     input
         .getOwnChunks()
         .forEach(
@@ -225,8 +180,7 @@ public final class ValueTable {
       long[][] values = new long[formats.size()][];
       for (int attribute = 0; attribute < values.length; attribute++) {
         WeightReader reader = source.parsed().getAttributeReaders().get(attribute);
-        long[] column = reader.getColumn().encodeWeights(formats.get(attribute));
-        reader.getNegativeRows().stream().forEach(row -> column[row] |= Long.MIN_VALUE);
+        long[] column = reader.takeSignedValues(formats.get(attribute));
         values[attribute] = Arrays.copyOf(column, source.parsed().getRowCount());
         if (source.parsed().getAttributeColumns()[attribute] == AttributeColumns.NO_COLUMN) {
           Arrays.fill(values[attribute], ABSENT);

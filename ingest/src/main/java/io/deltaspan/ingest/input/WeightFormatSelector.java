@@ -29,7 +29,13 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
   WeightFormat selectLoadFormat(List<String> notes) {
     if (options.float64()
         || options.roundedDecimalCount() != null
-        || input.getColumns().hasLayout(layout -> !ExportHeader.marksDoubles(layout))) {
+        || input.getColumns().hasLayout(layout -> !ExportHeader.marksDoubles(layout))
+        // The mark outlives weights that replace the exported ones.
+        || Reductions.matchAny(
+            exchange,
+            input.getOwnChunks().values().stream()
+                .flatMap(parsed -> parsed.getWeightReaders().stream())
+                .anyMatch(reader -> reader.getColumn().hasWeightThatDoublesRound()))) {
       return selectFormat(notes);
     }
     notes.add(

@@ -211,10 +211,10 @@ class ChangeSchemaTest {
   }
 
   @Test
-  void skipsTheLinesThatTheOptionNames() {
+  void skipsTheDefaultHeaderOfEveryTable() {
     StoredSnapshot base = new ChangeScript(directory).loadTable("1,2,5 2,3,6 3,4,7");
     Map<Change, String> changes =
-        Map.of(Change.REMOVE_EDGES, "0\n1\n", Change.UPDATE_WEIGHTS, "2,8\n0,9\n");
+        Map.of(Change.REMOVE_EDGES, "0\n1\n", Change.UPDATE_WEIGHTS, "0,1\n0,9\n");
     assertThat(base.deriveText(changes, Map.of("skip_lines", 1), 1 << 30).readRows().values())
         .map(StoredSnapshot.Row::weight)
         .containsExactly("9", "7");

@@ -276,18 +276,42 @@ class SnapshotColumnsTest {
       2.25,3      | far,3       | edges.csv, line 3: attribute km 'far'
       km,toll     | km,fee      | has no column for the attribute toll
       -0.5,44.8   | 894833,44.8 | vertices.csv, line 3: the vertex needs a longitude from -180 to 180
-      -0.5,44.8   | -0.5,       | vertices.csv, line 3: the vertex needs a longitude
+      -0.5,44.8   | -0.5,       | vertices.csv, line 3: the latitude is missing
       -0.5,44.8   | west,44.8   | vertices.csv, line 3: longitude 'west' is not a number
       3,5,-4      | 2,5,-4      | vertices.csv, line 4: an earlier row gives this vertex other coordinates
       3,5,-4      | c,5,-4      | vertices.csv, line 4: the vertex id is not an integer
-      id,lon,lat  | id,a,b      | --vertex-columns vertex=NAME,longitude=NAME
-      id,lon,lat  | key,lon,lat | needs exactly one column of vertex ids
+      id,lon,lat  | id,a,b      | --vertex-columns longitude=NAME,latitude=NAME
+      id,lon,lat  | key,lon,lat | has no column for the vertex; name it with --vertex-columns vertex=NAME
       """)
   void namesTheLineOfAnInvalidLoad(String valid, String invalid, String message) {
     assertThatThrownBy(
             () ->
                 loadTexts(EDGES.replace(valid, invalid), VERTICES.replace(valid, invalid), OPTIONS))
         .hasStackTraceContaining(message);
+  }
+
+  @Test
+  void refusesAttributesOfAnotherCurrencyOrDecimalMark() {
+    StoredSnapshot base =
+        loadTexts("from;to;minutes;km;toll (€)\n1;2;4,5;3,1;2,5\n", VERTICES, OPTIONS);
+    Map.of(
+            "edge_id,toll ($)\n0,9\n", "but its other values are from 'toll (€)'",
+            "edge_id\ttoll\n0\t1.251\n", "the attribute toll is ambiguous",
+            "from,to,minutes,km,toll ($)\n2,3,1,1,1\n", "but its other values are from 'toll (€)'",
+            "from\tto\tminutes\tkm\ttoll\n2\t3\t1\t1.251\t1\n", "the attribute km is ambiguous")
+        .forEach(
+            (text, message) -> {
+              Change change = text.startsWith("from") ? Change.ADD_EDGES : Change.UPDATE_ATTRIBUTES;
+              assertThatThrownBy(() -> base.deriveText(Map.of(change, text), Map.of(), 1 << 22))
+                  .hasStackTraceContaining(message);
+            });
+  }
+
+  @Test
+  void namesTheAttributeThatCouldBeTheWeight() {
+    assertThatThrownBy(() -> loadTexts("from,to,km,toll\n1,2,3,4\n", VERTICES, OPTIONS))
+        .hasStackTraceContaining(
+            "because 'km' is an attribute; name it with --columns weight=NAME");
   }
 
   @Test
@@ -301,8 +325,9 @@ class SnapshotColumnsTest {
       delimiter = '|',
       textBlock =
           """
-      UPDATE_ATTRIBUTES | edge_id,km;0,1;9,1           | update_attributes.csv, line 3: the base snapshot has no edge
-      UPDATE_ATTRIBUTES | edge_id,km;0,1;0,2           | an earlier row gives this edge_id other attributes
+      UPDATE_ATTRIBUTES | edge_id,km;0,1;9,1           | update_attributes.csv, line 3: the edge_id is not in the base snapshot
+      UPDATE_ATTRIBUTES | edge_id,km;0,1;0,2           | another row gives this edge_id the same attribute
+      UPDATE_ATTRIBUTES | edge_id,km;0,1;0,1           | another row gives this edge_id the same attribute
       UPDATE_ATTRIBUTES | edge_id,km;0,1;1,            | update_attributes.csv, line 3: the edge lacks a value
       UPDATE_ATTRIBUTES | edge_id,miles;0,1            | has no column for the attributes km, toll
       ADD_EDGES         | from,to,minutes,km;4,5,1,1   | has no column for the attribute toll

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.tables.schema.IdList;
+import io.deltaspan.tables.schema.TableOptions;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -381,7 +382,7 @@ class AmbiguousInputTest extends LoadFixture {
       })
   void readsAnOrdinaryPartitionedList(String partition, String text) throws IOException {
     Path parts = writeList(List.of(partition, "hub=0"), text, "");
-    assertThat(IdList.readFile(parts, IdList.Options.DEFAULT, () -> false).ids())
+    assertThat(IdList.readFile(parts, null, TableOptions.createDefault(), () -> false).ids())
         .containsExactly("5");
   }
 
@@ -391,7 +392,7 @@ class AmbiguousInputTest extends LoadFixture {
     Path parts = writeList(List.of(name), ",nearest_node/0,5");
     Path link = Files.createSymbolicLink(directory.resolve("current"), parts.resolve(name));
     for (Path path : List.of(link, parts.resolve(name))) {
-      assertThat(IdList.readFile(path, IdList.Options.DEFAULT, () -> false).ids())
+      assertThat(IdList.readFile(path, null, TableOptions.createDefault(), () -> false).ids())
           .containsExactly("5");
     }
   }

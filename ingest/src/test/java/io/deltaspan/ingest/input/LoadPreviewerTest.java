@@ -35,7 +35,8 @@ class LoadPreviewerTest extends LoadFixture {
                       bytes.length,
                       List.of(
                           new LoadPreviewRequest.Range(
-                              0, Base64.getEncoder().encodeToString(bytes))));
+                              0, Base64.getEncoder().encodeToString(bytes))),
+                      null);
                 })
             .toList();
     return LoadPreviewer.previewLoad(

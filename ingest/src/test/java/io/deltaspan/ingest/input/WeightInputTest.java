@@ -172,4 +172,23 @@ class WeightInputTest extends LoadFixture {
                 .error())
         .contains("a, row 1 has a weight of the type duration, but b, line 2");
   }
+
+  @ParameterizedTest
+  @CsvSource({"0.5,1,true", "0.5,7,false", "9007199254740993,1,false", "9007199254740992,1,true"})
+  void followsTheMarkOfDoublesOnlyInTheRowsOfAnExport(
+      String weight, String mark, boolean expected) {
+    LoadRequest request =
+        createRequest(
+            upload(
+                "a",
+                "edge_id,source,target,weight,float64\n0,1,2,%s,%s\n".formatted(weight, mark)));
+    Outcome outcome =
+        runWorkers(
+            worker -> {
+              LoadedEdges edges = readEdges(worker, request);
+              assertThat(edges.weightFormat().float64()).isEqualTo(expected);
+              return edges;
+            });
+    assertThat(outcome.error()).isEmpty();
+  }
 }

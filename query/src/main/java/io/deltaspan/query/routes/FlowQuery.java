@@ -18,6 +18,7 @@ import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.schema.PairList;
+import io.deltaspan.tables.schema.TableOptions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InputStream;
@@ -93,10 +94,12 @@ public final class FlowQuery implements AutoCloseable {
       PairList.Options options =
           new PairList.Options(
               true,
+              result.isInbound(),
+              request.piped(),
               request.columns(),
-              request.skipLines(),
-              request.keepTotals(),
-              request.decimalSeparator());
+              request.decimalSeparator(),
+              TableOptions.create(
+                  request.skipLines(), request.keepTotals(), request.allowMissingNewline()));
       table =
           PairList.readFile(
               request.fileName(),

@@ -20,7 +20,7 @@ final class FlowRoute {
   static Route declareRoute(JobRows jobRows) {
     return Route.declare(
             Role.READER,
-            "POST /v1/jobs/{job_id}/flows?[format]&[geometry]&[verbatim_ids]&[skip_unknown_ids]&[file_name]&[columns]&[skip_lines]&[keep_totals]&[decimal_separator]&[events]",
+            "POST /v1/jobs/{job_id}/flows?[format]&[geometry]&[verbatim_ids]&[skip_unknown_ids]&[file_name]&[columns]&[skip_lines]&[keep_totals]&[decimal_separator]&[allow_missing_newline]&[piped]&[events]",
             "exportFlows",
             "Sums the table of demands in the body over their routes. With events=true, lines of JSON with progress, notes or an error precede the table, up to an empty line.")
         .withContent(ResultRoutes.TABLE_TYPES)
@@ -39,7 +39,9 @@ final class FlowRoute {
             request.getFlag("skip_unknown_ids"),
             request.findQueryParameter("format").orElse("csv"),
             request.getFlag("verbatim_ids"),
-            request.getFlag("geometry"));
+            request.getFlag("geometry"),
+            request.getFlag("allow_missing_newline"),
+            request.getFlag("piped"));
     boolean hasEvents = request.getFlag("events");
     return new Route.StreamedContent(
         hasEvents ? EVENTS_TYPE : TableFormat.parse(options.format()).getContentType(),

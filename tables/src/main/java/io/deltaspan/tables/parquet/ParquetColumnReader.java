@@ -13,6 +13,7 @@ import io.deltaspan.tables.rows.WeightReader;
 import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.DeclinedColumn;
 import io.deltaspan.tables.values.InvalidRowException;
+import io.deltaspan.tables.values.Lines;
 import io.deltaspan.tables.values.NumberParser;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -20,6 +21,11 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -76,18 +82,22 @@ final class ParquetColumnReader {
     weights = weightReader.getColumn();
   }
 
+  String describeIdRemedy() {
+    return output.getKind().describeIdRemedy(role);
+  }
+
   static String getName(ColumnSchema schema) {
     return schema.fieldPath().toString();
   }
 
-  static void validateType(ColumnSchema schema, ColumnRole role) {
+  static void validateType(ColumnSchema schema, ColumnRole role, String label) {
     Kind kind = classifyType(schema);
     if (kind == Kind.UNSUPPORTED || (kind == Kind.BOOLEAN && role != ColumnRole.DIRECTION)) {
       Object type = Objects.requireNonNullElse(schema.logicalType(), schema.type());
       throw new InvalidRowException(
           "the %s column %s has the type %s; cast it to a number or a string"
               .formatted(
-                  role.getName(),
+                  label,
                   InvalidRowException.quoteText(getName(schema)),
                   schema.maxRepetitionLevel() > 0 ? "LIST" : type));
     }
@@ -110,8 +120,28 @@ final class ParquetColumnReader {
 
   /** Bytes without an annotation may be a geometry. */
   static boolean hasTextForm(ColumnSchema schema) {
-    return classifyType(schema) != Kind.UNSUPPORTED
-        && !(isText(schema) && schema.logicalType() == null);
+    return isTemporal(schema)
+        || (classifyType(schema) != Kind.UNSUPPORTED
+            && !(isText(schema) && schema.logicalType() == null));
+  }
+
+  private static boolean isTemporal(ColumnSchema schema) {
+    return schema.maxRepetitionLevel() == 0
+        && (schema.logicalType() instanceof LogicalType.DateType
+            || (schema.logicalType() instanceof LogicalType.TimestampType
+                && schema.type() == PhysicalType.INT64));
+  }
+
+  /** Returns a date or a timestamp in the form of ISO 8601. */
+  private static String formatTime(ColumnSchema schema, ColumnReader values, int index) {
+    if (!(schema.logicalType() instanceof LogicalType.TimestampType type)) {
+      return LocalDate.ofEpochDay(values.getInts()[index]).toString();
+    }
+    Instant time =
+        Instant.EPOCH.plus(values.getLongs()[index], ChronoUnit.valueOf(type.unit().name()));
+    return type.isAdjustedToUTC()
+        ? time.toString()
+        : DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time.atOffset(ZoneOffset.UTC));
   }
 
   /** Returns all values of a column that {@link #hasTextForm}; a null is empty. */
@@ -126,6 +156,9 @@ final class ParquetColumnReader {
   }
 
   private static String formatValue(ColumnSchema schema, ColumnReader values, int index) {
+    if (isTemporal(schema)) {
+      return formatTime(schema, values, index);
+    }
     int scale =
         schema.logicalType() instanceof LogicalType.DecimalType decimal ? decimal.scale() : 0;
     boolean unsigned =
@@ -147,7 +180,11 @@ final class ParquetColumnReader {
         yield switch (classifyType(schema)) {
           case SCALED -> new BigDecimal(new BigInteger(bytes), scale).toPlainString();
           case UUID -> formatUuid(ByteBuffer.wrap(bytes));
-          default -> new String(bytes, StandardCharsets.UTF_8);
+          default -> {
+            Lines.requireUtf8(
+                bytes, 0, bytes.length, "in the column " + getName(schema) + ", the value");
+            yield new String(bytes, StandardCharsets.UTF_8);
+          }
         };
       }
     };
@@ -292,11 +329,11 @@ final class ParquetColumnReader {
   private void addNull() {
     if (isWeight) {
       weightReader.addMissing("is null");
-    } else if (isDirection) {
+    } else if (isDirection || output.getEndpoints().allowsEmptyId(role)) {
       addText("");
     } else {
       throw new InvalidRowException(
-          role.getName() + " is null" + NumberParser.describeRemedy(role));
+          output.getKind().getLabel(role) + " is null" + describeIdRemedy());
     }
   }
 
@@ -376,7 +413,7 @@ final class ParquetColumnReader {
       addScaled((long) value);
     } else {
       throw new InvalidRowException(
-          role.getName()
+          output.getKind().getLabel(role)
               + " "
               + value
               + " is not an exact integer; write the column as integers or strings");
@@ -425,7 +462,7 @@ final class ParquetColumnReader {
     switch (role) {
       case WEIGHT, REVERSE_WEIGHT -> weightReader.addText(text, hasPrintedNumbers);
       case DIRECTION -> output.addDirection(output.getDirectionReader().parseValue(text));
-      case EDGE_ID -> ids.add(NumberParser.parseId(text, role));
+      case EDGE_ID -> ids.add(NumberParser.parseId(text, role, output.getKind()));
       default -> ids.add(output.getEndpoints().encodeId(text, role, false));
     }
   }

@@ -1,6 +1,8 @@
 package io.deltaspan.tables.parquet;
 
+import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import java.util.List;
 
 /** The ids of the fields and enum values of parquet.thrift that are in use. */
 final class ParquetFields {
@@ -36,6 +38,8 @@ final class ParquetFields {
   static final int GROUP_COLUMNS = 1;
   static final int GROUP_SIZE = 2;
   static final int GROUP_ROW_COUNT = 3;
+  static final int GROUP_SORTING_COLUMNS = 4;
+  static final int GROUP_COMPRESSED_SIZE = 6;
   static final int CHUNK_FILE_OFFSET = 2;
   static final int CHUNK_METADATA = 3;
 
@@ -82,6 +86,29 @@ final class ParquetFields {
   static final int PAGE_TYPE_DICTIONARY = 2;
 
   private ParquetFields() {}
+
+  /** Returns the offset of the metadata of the file in {@code bytes[0, sizeBytes)}. */
+  static int findFooter(byte[] bytes, int sizeBytes) {
+    int footerEnd = sizeBytes - 2 * Integer.BYTES;
+    return footerEnd - new ByteReader(bytes, footerEnd, Integer.BYTES).getInt();
+  }
+
+  static ThriftStruct readFooter(byte[] bytes, int sizeBytes) {
+    int start = findFooter(bytes, sizeBytes);
+    return ThriftStruct.read(new ByteReader(bytes, start, sizeBytes - start));
+  }
+
+  /** Adds {@code shiftBytes} to the offsets of the pages of a row group of ours. */
+  static void shiftPages(ThriftStruct group, long shiftBytes) {
+    for (ThriftStruct chunk : group.<List<ThriftStruct>>getField(GROUP_COLUMNS)) {
+      ThriftStruct column = chunk.getField(CHUNK_METADATA);
+      for (int field : List.of(COLUMN_DATA_OFFSET, COLUMN_DICTIONARY_OFFSET)) {
+        if (column.hasField(field)) {
+          column.putField(field, column.<Long>getField(field) + shiftBytes);
+        }
+      }
+    }
+  }
 
   /** Appends the end of a file: its metadata, their length and the magic number. */
   static ByteWriter appendFooter(ByteWriter output, ThriftStruct fileMetadata) {

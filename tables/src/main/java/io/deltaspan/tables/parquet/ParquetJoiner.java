@@ -1,14 +1,9 @@
 package io.deltaspan.tables.parquet;
 
-import static io.deltaspan.tables.parquet.ParquetFields.CHUNK_METADATA;
-import static io.deltaspan.tables.parquet.ParquetFields.COLUMN_DATA_OFFSET;
-import static io.deltaspan.tables.parquet.ParquetFields.COLUMN_DICTIONARY_OFFSET;
 import static io.deltaspan.tables.parquet.ParquetFields.FILE_ROW_COUNT;
 import static io.deltaspan.tables.parquet.ParquetFields.FILE_ROW_GROUPS;
-import static io.deltaspan.tables.parquet.ParquetFields.GROUP_COLUMNS;
 import static io.deltaspan.tables.parquet.ParquetFields.appendFooter;
 
-import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.TableJoiner;
@@ -36,21 +31,12 @@ public final class ParquetJoiner implements TableJoiner {
 
   @Override
   public void appendTable(byte[] table, int tableBytes) throws IOException {
-    int footerEnd = tableBytes - 2 * Integer.BYTES;
-    int footerLength = new ByteReader(table, footerEnd, Integer.BYTES).getInt();
-    int footerStart = footerEnd - footerLength;
-    fileMetadata = ThriftStruct.read(new ByteReader(table, footerStart, footerLength));
+    int footerStart = ParquetFields.findFooter(table, tableBytes);
+    fileMetadata = ParquetFields.readFooter(table, tableBytes);
     // Only the first table's magic number is kept.
     int start = sizeBytes == 0 ? 0 : Integer.BYTES;
     for (ThriftStruct group : fileMetadata.<List<ThriftStruct>>getField(FILE_ROW_GROUPS)) {
-      for (ThriftStruct chunk : group.<List<ThriftStruct>>getField(GROUP_COLUMNS)) {
-        ThriftStruct column = chunk.getField(CHUNK_METADATA);
-        for (int field : List.of(COLUMN_DATA_OFFSET, COLUMN_DICTIONARY_OFFSET)) {
-          if (column.hasField(field)) {
-            column.putField(field, sizeBytes + column.<Long>getField(field) - start);
-          }
-        }
-      }
+      ParquetFields.shiftPages(group, sizeBytes - start);
       rowGroups.add(group.encode());
     }
     rowCount += fileMetadata.<Long>getField(FILE_ROW_COUNT);

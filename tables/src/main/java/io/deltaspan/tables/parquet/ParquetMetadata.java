@@ -4,8 +4,6 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.Json;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,7 +11,6 @@ import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
-import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +24,6 @@ record ParquetMetadata(Map<String, String> entries) {
   private static final int DECIMALS_PER_TIME_UNIT = 3;
 
   private static final int SPARK_INTERVAL_DECIMAL_COUNT = 6;
-  private static final int IPC_CONTINUATION_MARKER = -1;
 
   private static final String FORMAT_MARKER_KEY = "deltaspan.weight_format";
   private static final String PANDAS_ATTRS_KEY = "PANDAS_ATTRS";
@@ -38,16 +34,13 @@ record ParquetMetadata(Map<String, String> entries) {
 
   /** Returns the decimals of a second that a column counts, if it is a duration or an interval. */
   OptionalInt findDurationScale(List<String> fieldPath) throws IOException {
-    String encoded = entries.get("ARROW:schema");
+    String encoded = entries.get(ArrowSchemas.KEY);
     if (encoded == null) {
       return isSparkInterval(fieldPath)
           ? OptionalInt.of(SPARK_INTERVAL_DECIMAL_COUNT)
           : OptionalInt.empty();
     }
-    ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(encoded));
-    // The message follows its length, which since Arrow 0.15 follows the marker.
-    bytes.position(bytes.getInt(0) == IPC_CONTINUATION_MARKER ? 2 * Integer.BYTES : Integer.BYTES);
-    Schema schema = (Schema) Message.getRootAsMessage(bytes).header(new Schema());
+    Schema schema = ArrowSchemas.readSchema(ArrowSchemas.decodeMessage(encoded));
     Optional<Field> field = findField(schema.fieldsVector(), fieldPath.getFirst());
     for (String name : fieldPath.subList(1, fieldPath.size())) {
       field = field.flatMap(parent -> findField(parent.childrenVector(), name));

@@ -37,6 +37,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -123,36 +124,45 @@ public final class ParquetReader implements AutoCloseable {
           List<ColumnRole> roles = new ArrayList<>(resolved.roles());
           List<String> header = new ArrayList<>(table.getHeader());
           String marker = metadata.findFormatMarker();
-          if (ExportHeader.acceptsMarker(
-              header,
-              marker,
-              index ->
-                  index < schemas.size() && ParquetColumnReader.isFloating(schemas.get(index)))) {
+          IntPredicate isFloating =
+              index -> index < schemas.size() && ParquetColumnReader.isFloating(schemas.get(index));
+          if (ExportHeader.acceptsMarker(header, marker, isFloating)) {
             header.add(marker);
             roles.add(ColumnRole.IGNORED);
           }
           for (int column = 0; column < schemas.size(); column++) {
             if (roles.get(column) != ColumnRole.IGNORED && reader.getFileMetaData().numRows() > 0) {
-              validateColumn(column, roles.get(column));
+              validateColumn(
+                  column, roles.get(column), columns.getKind().getLabel(roles.get(column)));
             }
           }
-          for (int column : columns.getValues().attributes().findColumns(header)) {
+          AttributeColumns attributes = columns.getValues().attributes();
+          int[] attributeColumns = attributes.findColumns(header);
+          for (int attribute = 0; attribute < attributeColumns.length; attribute++) {
+            int column = attributeColumns[attribute];
             if (column >= 0 && column < schemas.size() && reader.getFileMetaData().numRows() > 0) {
-              validateColumn(column, ColumnRole.WEIGHT);
+              validateColumn(column, ColumnRole.WEIGHT, attributes.getLabel(attribute));
             }
           }
-          return new FileLayout(
-              FileLayout.Dialect.PARQUET,
-              Separator.COMMA,
-              roles,
-              resolved.declinedRoles(),
-              header,
-              false,
-              0,
-              0,
-              FileLayout.UNDECLARED,
-              reader.getFileMetaData().numRows(),
-              List.of());
+          FileLayout layout =
+              new FileLayout(
+                  columns.getKind(),
+                  FileLayout.Dialect.PARQUET,
+                  Separator.COMMA,
+                  roles,
+                  resolved.declinedRoles(),
+                  header,
+                  false,
+                  0,
+                  0,
+                  FileLayout.UNDECLARED,
+                  reader.getFileMetaData().numRows(),
+                  List.of());
+          return ExportHeader.verifyMark(
+              layout,
+              index ->
+                  ExportHeader.acceptsMarker(
+                      header.subList(0, index), header.get(index), isFloating));
         });
   }
 
@@ -193,6 +203,14 @@ public final class ParquetReader implements AutoCloseable {
         .map(all -> new Slice(all.groupIndex(), 0, 0, 0, Math.min(all.rowCount(), maxRowCount)));
   }
 
+  /** Returns the size of the pages of the used columns in the row group of {@code slice}. */
+  public long measureDecodedBytes(Slice slice, FileLayout layout) {
+    return IntStream.range(0, reader.getFileSchema().getColumns().size())
+        .filter(column -> layout.roles().get(column) != ColumnRole.IGNORED)
+        .mapToLong(column -> getChunk(slice, column).metaData().totalUncompressedSize())
+        .sum();
+  }
+
   /** Reads {@code slice}, up to the first bad value of each column. */
   public ParsedChunk readSlice(Slice slice, FileLayout layout, ValueOptions options) {
     ParsedChunk output = new ParsedChunk(layout, options, slice.rowCount());
@@ -220,7 +238,7 @@ public final class ParquetReader implements AutoCloseable {
         ParquetColumnReader values =
             new ParquetColumnReader(
                 ColumnRole.WEIGHT, output, output.getAttributeReaders().get(attribute));
-        requireRowCount(readColumn(slice, column, ColumnRole.WEIGHT, values), slice, output);
+        requireRowCount(readColumn(slice, column, values), slice, output);
       }
     }
     if (ExportHeader.isUpdate(layout) && !output.getMissingRows().isEmpty()) {
@@ -245,7 +263,8 @@ public final class ParquetReader implements AutoCloseable {
 
   /** Marks no row after an endpoint that is no vertex id. */
   private void markVertexRows(Slice slice, ParsedChunk output) {
-    ParsedChunk ids = createIdChunk();
+    // These ids are no edges, so none of them is a total.
+    ParsedChunk ids = new ParsedChunk(FileLayout.DEFAULT, ValueOptions.withoutWeights(true), 0);
     ids.setLineCount(slice.rowCount());
     var _ = readColumn(slice, ExportHeader.SOURCE_INDEX, ColumnRole.SOURCE, ids);
     var _ = readColumn(slice, ExportHeader.TARGET_INDEX, ColumnRole.TARGET, ids);
@@ -262,13 +281,6 @@ public final class ParquetReader implements AutoCloseable {
         .forEach(output.getVertexRows()::set);
   }
 
-  /** Returns a chunk for ids that are no edges, so that none of them is a total. */
-  private static ParsedChunk createIdChunk() {
-    ValueOptions options =
-        ValueOptions.parse(ValueOptions.DEFAULT.weights(), null, null, false, null, true);
-    return new ParsedChunk(FileLayout.DEFAULT, options, 0);
-  }
-
   private void requireRowCount(int rowCount, Slice slice, ParsedChunk output) {
     if (rowCount != slice.rowCount() && output.getError() == null) {
       throw createError("a column has other than the rows of its row group", null);
@@ -280,16 +292,14 @@ public final class ParquetReader implements AutoCloseable {
   }
 
   private int readColumn(Slice slice, int columnIndex, ColumnRole role, ParsedChunk output) {
-    return readColumn(slice, columnIndex, role, new ParquetColumnReader(role, output));
+    return readColumn(slice, columnIndex, new ParquetColumnReader(role, output));
   }
 
-  private int readColumn(
-      Slice slice, int columnIndex, ColumnRole role, ParquetColumnReader column) {
-    return translateFailures(() -> decodeColumn(slice, columnIndex, role, column));
+  private int readColumn(Slice slice, int columnIndex, ParquetColumnReader column) {
+    return translateFailures(() -> decodeColumn(slice, columnIndex, column));
   }
 
-  private int decodeColumn(
-      Slice slice, int columnIndex, ColumnRole role, ParquetColumnReader column)
+  private int decodeColumn(Slice slice, int columnIndex, ParquetColumnReader column)
       throws IOException {
     List<RowGroup> groups = reader.getFileMetaData().rowGroups();
     if (columnIndex == reader.getFileSchema().getColumns().size()) {
@@ -302,9 +312,7 @@ public final class ParquetReader implements AutoCloseable {
                     InvalidRowException.quoteText(index.name()),
                     index.length(),
                     reader.getFileMetaData().numRows(),
-                    role == ColumnRole.EDGE_ID
-                        ? ", or number the edges by row with --columns edge_id=-"
-                        : ""));
+                    column.describeIdRemedy()));
       }
       long firstRow =
           slice.firstRow()
@@ -417,10 +425,9 @@ public final class ParquetReader implements AutoCloseable {
     return annotatedColumns.get(columnIndex);
   }
 
-  private void validateColumn(int columnIndex, ColumnRole role) {
-    ColumnSchema schema = getSchema(columnIndex);
-    ParquetColumnReader.validateType(schema, role);
-    validateStorage(columnIndex, role.getName() + " column");
+  private void validateColumn(int columnIndex, ColumnRole role, String label) {
+    ParquetColumnReader.validateType(getSchema(columnIndex), role, label);
+    validateStorage(columnIndex, label + " column");
   }
 
   private void validateStorage(int columnIndex, String label) {
@@ -477,7 +484,7 @@ public final class ParquetReader implements AutoCloseable {
         cause);
   }
 
-  /** Reads columns as text, through the conversion of vertex ids. */
+  /** Reads columns as text. */
   private final class ParquetTable implements Table {
     private final List<String> header;
     private final int columnCount;
@@ -511,23 +518,6 @@ public final class ParquetReader implements AutoCloseable {
     }
 
     @Override
-    public List<String> readIds(int index) {
-      List<String> ids = new ArrayList<>();
-      for (Slice slice : listSlices(MAX_SLICE_ROW_COUNT)) {
-        String error = appendIds(slice, index, ids).getError();
-        if (error != null) {
-          throw InvalidRowException.createError(
-              "%s, row %d: %s"
-                  .formatted(
-                      file.getName(),
-                      ids.size() + 1,
-                      error.replaceFirst("^source", "the vertex id")));
-        }
-      }
-      return ids;
-    }
-
-    @Override
     public Optional<List<String>> readTexts(int index) {
       return findSchema(index)
           .filter(ParquetColumnReader::hasTextForm)
@@ -550,26 +540,6 @@ public final class ParquetReader implements AutoCloseable {
 
     private Optional<ColumnSchema> findSchema(int index) {
       return reader.getFileSchema().getColumns().stream().skip(index).findFirst();
-    }
-
-    /** Appends the values of a column in {@code slice}, up to the first that is no vertex id. */
-    private ParsedChunk appendIds(Slice slice, int index, List<String> ids) {
-      ParsedChunk output = createIdChunk();
-      output.setLineCount(slice.rowCount());
-      int rowCount =
-          translateFailures(
-              () -> {
-                findSchema(index).ifPresent(_ -> validateColumn(index, ColumnRole.SOURCE));
-                return readColumn(slice, index, ColumnRole.SOURCE, output);
-              });
-      requireRowCount(rowCount, slice, output);
-      output.getEndpoints().convertToNames();
-      output
-          .getEndpoints()
-          .forEachName(
-              (bytes, start, end) ->
-                  ids.add(new String(bytes, start, end - start, StandardCharsets.UTF_8)));
-      return output;
     }
   }
 

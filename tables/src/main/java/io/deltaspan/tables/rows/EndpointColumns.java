@@ -7,6 +7,9 @@ import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.schema.SnapOutput;
+import io.deltaspan.tables.schema.TableKind;
 import io.deltaspan.tables.values.IdSpellings;
 import io.deltaspan.tables.values.InvalidRowException;
 import io.deltaspan.tables.values.Lines;
@@ -67,6 +70,11 @@ public final class EndpointColumns {
   private ByteWriter names = new ByteWriter();
   private @Nullable Stored stored;
   private final boolean refusesLabels;
+  private final TableKind kind;
+  private final ColumnRole snappedRole;
+
+  /** No later step sees whether an id of a list had quotes, which make it an id. */
+  private final boolean refusesNullMarkers;
 
   /** By the number of its text ids, 0 to 2, the first such row; -1 if there is none. */
   private final int[] firstRowByTextCount = {-1, -1, -1};
@@ -77,7 +85,13 @@ public final class EndpointColumns {
   private boolean hasUnquotedText;
   private @Nullable Name firstUnquotedNa;
 
-  EndpointColumns(int capacity, boolean refusesLabels) {
+  EndpointColumns(FileLayout layout, int capacity, boolean refusesLabels) {
+    kind = layout.kind();
+    snappedRole = SnapOutput.findVertexRole(layout);
+    refusesNullMarkers =
+        kind == TableKind.VERTEX_IDS
+            && layout.dialect() != FileLayout.Dialect.PARQUET
+            && snappedRole == ColumnRole.IGNORED;
     this.refusesLabels = refusesLabels;
     sourceColumn = new LongColumn(capacity);
     targetColumn = new LongColumn(capacity);
@@ -101,12 +115,15 @@ public final class EndpointColumns {
     names = new ByteWriter();
   }
 
-  void discardRows() {
+  public void discardRows() {
     var _ = sourceColumn.takeValues();
     var _ = targetColumn.takeValues();
-    if (stored != null) {
-      stored.names().clear();
-    }
+    clearNames();
+  }
+
+  /** Returns whether a row may lack its id in the column of {@code role}; that is then empty. */
+  public boolean allowsEmptyId(ColumnRole role) {
+    return role == snappedRole;
   }
 
   /** Returns these columns, or a copy on the heap if they are in a store. */
@@ -114,7 +131,7 @@ public final class EndpointColumns {
     if (stored == null) {
       return this;
     }
-    EndpointColumns copy = new EndpointColumns(0, false);
+    EndpointColumns copy = new EndpointColumns(FileLayout.DEFAULT, 0, false);
     copy.sources.addAll(sourceColumn.getValues());
     copy.targets.addAll(targetColumn.getValues());
     byte[] bytes = stored.names().readBytes();
@@ -141,11 +158,17 @@ public final class EndpointColumns {
     if (!isName(integer)) {
       return integer;
     }
+    if (start == end && allowsEmptyId(role)) {
+      return appendName(bytes, start, end);
+    }
     validateName(bytes, start, end, role);
     if (refusesLabels) {
       SummaryLabels.refuseLabel(bytes, start, end);
     }
     boolean mayBeMissing = NullMarkers.mayBeMissing(bytes, start, end);
+    if (mayBeMissing && refusesNullMarkers && !quoted) {
+      refuseNullMarker(Lines.decodeText(bytes, start, end));
+    }
     hasMissingValue |= mayBeMissing;
     if (quoted) {
       hasQuotedText = true;
@@ -157,6 +180,14 @@ public final class EndpointColumns {
       firstUnquotedNa = new Name(sources.size(), role, "NA");
     }
     return appendName(bytes, start, end);
+  }
+
+  private static void refuseNullMarker(String id) {
+    if (NullMarkers.isLikelyMissing(id)) {
+      throw new InvalidRowException(
+          "the vertex id %s may mark a missing value or a row of units; remove the row, or quote the id"
+              .formatted(quoteText(id)));
+    }
   }
 
   /** Classifies the rows and sums their ids after the last, while they are still in the cache. */
@@ -422,14 +453,14 @@ public final class EndpointColumns {
     return value < 0 ? NO_INTEGER : negative ? -value : value;
   }
 
-  private static void validateName(byte[] bytes, int start, int end, ColumnRole role) {
+  private void validateName(byte[] bytes, int start, int end, ColumnRole role) {
     if (start == end) {
-      throw new InvalidRowException(role.getName() + " is empty");
+      throw new InvalidRowException(kind.getLabel(role) + " is empty");
     }
     if (IdSpellings.isRounded(bytes, start, end)) {
       throw new InvalidRowException(
           "%s %s is a rounded number that may stand for several ids; export the column again with all digits, in a spreadsheet as text"
-              .formatted(role.getName(), quoteText(Lines.decodeText(bytes, start, end))));
+              .formatted(kind.getLabel(role), quoteText(Lines.decodeText(bytes, start, end))));
     }
     int offset = start;
     while (offset < end && bytes[offset] > 0) {
@@ -442,11 +473,19 @@ public final class EndpointColumns {
     // Different invalid sequences decode to the same character, which would merge two vertices.
     if (name.indexOf('\ufffd') >= 0 || name.indexOf(0) >= 0) {
       throw new InvalidRowException(
-          role.getName() + " " + quoteText(name) + " is not UTF-8 text; save the file as UTF-8");
+          kind.getLabel(role)
+              + " "
+              + quoteText(name)
+              + " is not UTF-8 text; save the file as UTF-8");
     }
     if (end - start > MAX_NAME_BYTES) {
       throw new InvalidRowException(
-          role.getName() + " " + quoteText(name) + " is longer than " + MAX_NAME_BYTES + " bytes");
+          kind.getLabel(role)
+              + " "
+              + quoteText(name)
+              + " is longer than "
+              + MAX_NAME_BYTES
+              + " bytes");
     }
   }
 }

@@ -8,6 +8,8 @@ import io.deltaspan.tables.schema.DeclinedColumn;
 import io.deltaspan.tables.schema.DirectionReader;
 import io.deltaspan.tables.schema.ExportHeader;
 import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.schema.SnapOutput;
+import io.deltaspan.tables.schema.TableKind;
 import io.deltaspan.tables.schema.ValueOptions;
 import io.deltaspan.tables.values.Direction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class ParsedChunk {
   private static final int MAX_LISTED_LINE_COUNT = 100;
 
+  private final TableKind kind;
   private final EndpointColumns endpoints;
   private final LongArrayList sources;
   private final LongArrayList targets;
@@ -51,7 +54,9 @@ public final class ParsedChunk {
   private final @Nullable DeclinedColumn[] declinedColumns;
   private final boolean refusesTotals;
   private int lineCount;
-  private int storedRowCount;
+
+  /** Negative until the last row is added. The count outlasts the columns. */
+  private int finalRowCount = -1;
 
   private boolean lacksFinalNewline;
   private boolean endsInsideRow;
@@ -60,6 +65,7 @@ public final class ParsedChunk {
   private @Nullable String error;
 
   public ParsedChunk(FileLayout layout, ValueOptions options, int capacity) {
+    kind = layout.kind();
     hasWeights = layout.hasColumn(ColumnRole.WEIGHT);
     hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
     hasDirections = layout.hasColumn(ColumnRole.DIRECTION);
@@ -72,8 +78,11 @@ public final class ParsedChunk {
                 declinedColumns[index] =
                     new DeclinedColumn(role, layout.header().get(index), options));
     refusesTotals =
-        !options.keepsTotals() && !layout.isGraphFormat() && !ExportHeader.isExport(layout);
-    endpoints = new EndpointColumns(capacity, refusesTotals);
+        !options.keepsTotals()
+            && !layout.isGraphFormat()
+            && !ExportHeader.isExport(layout)
+            && SnapOutput.findVertexRole(layout) == ColumnRole.IGNORED;
+    endpoints = new EndpointColumns(layout, capacity, refusesTotals);
     sources = endpoints.getColumn(ColumnRole.SOURCE);
     targets = endpoints.getColumn(ColumnRole.TARGET);
     edgeIds = new LongColumn(hasEdgeIds ? capacity : 0);
@@ -90,8 +99,12 @@ public final class ParsedChunk {
     directions = new LongColumn(hasDirections ? capacity : 0);
   }
 
+  public TableKind getKind() {
+    return kind;
+  }
+
   public int getRowCount() {
-    return storedRowCount + sources.size();
+    return finalRowCount < 0 ? sources.size() : finalRowCount;
   }
 
   /** Returns the lines consumed, which is the index of the bad line if there is an error. */
@@ -233,7 +246,7 @@ public final class ParsedChunk {
 
   /** Moves the parsed columns to {@code store}, where they stay between their uses. */
   public void moveToStore(SpillStore store) {
-    storedRowCount = getRowCount();
+
     endpoints.moveToStore(store);
     streamNumberReaders().forEach(reader -> reader.getColumn().moveToStore(store));
     edgeIds.moveToStore(store);
@@ -317,11 +330,15 @@ public final class ParsedChunk {
 
   /** Completes the columns after the last row, and returns this chunk. */
   public ParsedChunk finishRows() {
-    // The Parquet reader adds no endpoints for a table of changes, and no targets for vertices.
+    // The Parquet reader adds no endpoints for changes and points, and no targets for vertices.
     if (targets.isEmpty()) {
-      sources.size(Math.max(sources.size(), edgeIds.getValues().size()));
+      sources.size(
+          kind == TableKind.POINTS
+              ? attributes.getFirst().getColumn().getCount()
+              : Math.max(sources.size(), edgeIds.getValues().size()));
       targets.size(sources.size());
     }
+    finalRowCount = sources.size();
     endpoints.summarizeRows();
     if (!hasWeights) {
       weights.addDefaults(getRowCount());

@@ -152,6 +152,28 @@ public final class WeightColumn {
     }
   }
 
+  /** Returns whether a weight is not the shortest decimal form of a double, and so not exported. */
+  public boolean hasWeightThatDoublesRound() {
+    long limit = POWERS_OF_TEN[DOUBLE_DIGIT_COUNT];
+    if (Arrays.stream(maxMantissas, 0, INEXACT).allMatch(mantissa -> mantissa < limit)) {
+      return false;
+    }
+    LongArrayList values = mantissaColumn.getValues();
+    byte[] counts =
+        storedDecimalCounts == null ? decimalCounts.toByteArray() : storedDecimalCounts.readBytes();
+    return IntStream.range(0, values.size())
+        .anyMatch(
+            row -> {
+              long mantissa = values.getLong(row);
+              int count = counts.length == 0 ? 0 : counts[row];
+              return mantissa >= limit
+                  && count != INEXACT
+                  && BigDecimal.valueOf(convertToDouble(mantissa, count))
+                          .compareTo(BigDecimal.valueOf(mantissa, count))
+                      != 0;
+            });
+  }
+
   IntStream findRowsWithoutArc() {
     LongArrayList values = mantissaColumn.getValues();
     return IntStream.range(0, values.size()).filter(row -> values.getLong(row) == NO_ARC);

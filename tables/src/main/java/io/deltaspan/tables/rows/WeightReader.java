@@ -1,9 +1,11 @@
 package io.deltaspan.tables.rows;
 
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.ExportHeader;
 import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.schema.TableKind;
 import io.deltaspan.tables.schema.ValueOptions;
 import io.deltaspan.tables.values.InvalidRowException;
 import io.deltaspan.tables.values.NullMarkers;
@@ -34,9 +36,7 @@ public final class WeightReader {
     DURATION
   }
 
-  private static final String MISSING_WEIGHT_HINT =
-      "; pass --skip-missing-weights to skip the rows without a weight, or --default-weight W to give them one";
-
+  private final TableKind kind;
   private final String label;
   private final boolean isAttribute;
   private final boolean isSigned;
@@ -53,7 +53,8 @@ public final class WeightReader {
   private boolean needsDecimalComma;
 
   WeightReader(ColumnRole role, FileLayout layout, ValueOptions options, int capacity) {
-    label = role.getName();
+    kind = layout.kind();
+    label = kind.getLabel(role);
     isAttribute = false;
     isSigned = false;
     this.options = options;
@@ -70,6 +71,7 @@ public final class WeightReader {
 
   /** Creates the reader of an attribute, which keeps a missing value as {@code NO_ARC}. */
   WeightReader(int attribute, FileLayout layout, ValueOptions tableOptions, int capacity) {
+    kind = layout.kind();
     label = tableOptions.attributes().getLabel(attribute);
     isAttribute = true;
     isSigned = tableOptions.attributes().areCoordinates();
@@ -86,13 +88,20 @@ public final class WeightReader {
     decimalComma = Objects.requireNonNullElse(options.decimalComma(), layout.decimalComma());
     hasReverseWeights = false;
     defersMissing = false;
-    recordsMissingRows = false;
+    recordsMissingRows = isSigned;
     column = new WeightColumn(options.weights(), capacity);
   }
 
   /** Returns whether {@link #getColumn} has magnitudes, and {@link #getNegativeRows} the signs. */
   public boolean isSigned() {
     return isSigned;
+  }
+
+  /** Removes the values, and returns them in {@code format} with their signs. */
+  public long[] takeSignedValues(WeightFormat format) {
+    long[] values = column.encodeWeights(format);
+    negativeRows.stream().forEach(row -> values[row] |= Long.MIN_VALUE);
+    return values;
   }
 
   public BitSet getNegativeRows() {
@@ -141,7 +150,7 @@ public final class WeightReader {
     return recordsMissingRows;
   }
 
-  BitSet getMissingRows() {
+  public BitSet getMissingRows() {
     return missingRows;
   }
 
@@ -202,8 +211,7 @@ public final class WeightReader {
     }
     if (!allowsNegative()) {
       throw new InvalidRowException(
-          "weight '%s' is negative; if that means that the arc does not exist, as in pgRouting, name the cost of the other direction with --columns weight=NAME,reverse_weight=NAME"
-              .formatted(value));
+          "%s '%s' is negative%s".formatted(label, value, kind.describeNegativeWeightRemedy()));
     }
     markNegative();
     column.addNoArc();
@@ -223,7 +231,7 @@ public final class WeightReader {
     } else if (options.defaultWeight() != null) {
       column.addWeight(options.defaultWeight());
     } else {
-      throw new InvalidRowException(label + " " + cause + MISSING_WEIGHT_HINT);
+      throw new InvalidRowException(label + " " + cause + kind.describeMissingWeightRemedy());
     }
   }
 

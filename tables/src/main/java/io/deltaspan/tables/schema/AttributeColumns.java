@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The numbers that a table has beside the roles of its columns. A column may be both an attribute
  * and the weight.
  *
- * @param names each may list alternatives, as in lon|x, of which the first in the header counts
+ * @param names each may list alternatives, as in lon|x
  * @param areCoordinates whether the numbers are a longitude and a latitude, and so have a sign
  */
 public record AttributeColumns(List<String> names, boolean areCoordinates) {
@@ -20,6 +20,8 @@ public record AttributeColumns(List<String> names, boolean areCoordinates) {
 
   /** The index of an attribute that a header lacks. */
   public static final int NO_COLUMN = -1;
+
+  public static final List<String> AXES = List.of("longitude", "latitude");
 
   private static final int MAX_ATTRIBUTE_COUNT = 32;
   private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{N} _:.-]{0,39}");
@@ -53,22 +55,21 @@ public record AttributeColumns(List<String> names, boolean areCoordinates) {
   /** Returns the column index of each attribute, or {@link #NO_COLUMN}. */
   public int[] findColumns(List<String> header) {
     return names.stream()
-        .mapToInt(name -> findMatches(header, name).stream().findFirst().orElse(NO_COLUMN))
+        .mapToInt(
+            name -> ColumnNames.findColumns(header, name).stream().findFirst().orElse(NO_COLUMN))
         .toArray();
   }
 
   /** Returns the name by which messages refer to an attribute. */
   public String getLabel(int attribute) {
-    return areCoordinates
-        ? List.of("longitude", "latitude").get(attribute)
-        : "attribute " + names.get(attribute);
+    return areCoordinates ? AXES.get(attribute) : "attribute " + names.get(attribute);
   }
 
   /** Throws unless {@code header} has all attributes, or else at least one, and none twice. */
   public void validateHeader(List<String> header, boolean needsAll) {
     boolean hasAny = Arrays.stream(findColumns(header)).anyMatch(column -> column != NO_COLUMN);
     for (int attribute = 0; attribute < names.size(); attribute++) {
-      int matchCount = findMatches(header, names.get(attribute)).size();
+      int matchCount = ColumnNames.findColumns(header, names.get(attribute)).size();
       if (matchCount > 1 || (matchCount == 0 && (needsAll || !hasAny))) {
         throw new InvalidRowException(
             "%s has %s for the %s"
@@ -85,14 +86,7 @@ public record AttributeColumns(List<String> names, boolean areCoordinates) {
   }
 
   public boolean hasName(String columnName) {
-    return names.stream().anyMatch(name -> !findMatches(List.of(columnName), name).isEmpty());
-  }
-
-  static List<Integer> findMatches(List<String> header, String name) {
-    return Arrays.stream(name.split("\\|"))
-        .map(alternative -> ColumnNames.findColumns(header, alternative))
-        .filter(columns -> !columns.isEmpty())
-        .findFirst()
-        .orElse(List.of());
+    return names.stream()
+        .anyMatch(name -> !ColumnNames.findColumns(List.of(columnName), name).isEmpty());
   }
 }

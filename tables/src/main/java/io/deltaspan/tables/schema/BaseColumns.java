@@ -63,12 +63,20 @@ public record BaseColumns(
         && namesByRole.keySet().stream().anyMatch(other -> other != role && hasName(other, name));
   }
 
+  /** Returns the header names of the columns that held {@code attribute}. */
+  public List<String> listAttributeHeaders(String attribute) {
+    return namesByRole.values().stream()
+        .flatMap(List::stream)
+        .filter(name -> !ColumnNames.findColumns(List.of(name), attribute).isEmpty())
+        .toList();
+  }
+
   boolean hasHeader() {
     return !listNames(ColumnRole.SOURCE).isEmpty();
   }
 
   ColumnOption parseOption() {
-    return new ColumnOption(option, List.of());
+    return new ColumnOption(ColumnOption.DEFAULT_NAME, TableKind.EDGES, option, List.of());
   }
 
   public BaseColumns removeRole(ColumnRole role) {

@@ -110,15 +110,26 @@ public final class ColumnNames {
 
   static final Pattern PLURAL = Pattern.compile(".*(?<!id)s");
 
-  /** In a list, a column that suggests that a {@link #LIST_KEY} is not the vertex. */
+  /** In a list or pairs, a column that suggests that a {@link #LIST_KEY} is not the vertex. */
   static final Pattern LOCATION =
       Pattern.compile("[xy](coord)?|.*(lat|lon|lng|long|latitude|longitude)|(the)?geom(etry)?|wkt");
 
-  /** In a list, a column that may hold the vertex instead of a {@link #LIST_KEY}. */
+  /** A column that may hold the vertex instead of a {@link #LIST_KEY}. */
   static final Pattern POSSIBLE_VERTEX = Pattern.compile(".*(node|vertex|junction|osm|nearest).*");
 
   /** In a list, a column of vertices by another name, such as osmid or nearest_node. */
   static final Pattern QUALIFIED_VERTEX = Pattern.compile(".*((node|vertex|junction)(id)?|osmid)");
+
+  /** A name of an edge id that a table of changes may also give to its own key. */
+  static final Pattern OWN_KEY = Pattern.compile("g?id");
+
+  /** In a table of changes, a column that may hold the edge id instead of an {@link #OWN_KEY}. */
+  static final Pattern POSSIBLE_EDGE_ID =
+      Pattern.compile(
+          ".*(edge|link|arc|road|street|segment|section|way|lane|osm)(id|no|nr|number)?");
+
+  /** A name, as written, whose last word is id: road_id and RoadId, but not paid. */
+  static final Pattern ID_SUFFIX = Pattern.compile(".*(\\P{L}[iI]|\\p{Ll}I)[dD]");
 
   /** The index of pandas and the row names of R, which have no name of their own. */
   static final Pattern ROW_INDEX = Pattern.compile("((indexlevel|unnamed)[0-9]+|rownames)?");
@@ -165,6 +176,11 @@ public final class ColumnNames {
         && !fields.stream().allMatch(NumberParser::isNumeric);
   }
 
+  /** Returns {@code name} without a word that marks its values as those of an update. */
+  static String stripUpdateMarker(String name) {
+    return name.replaceFirst("(?i)^(new|updated)|(new|updated)$", "");
+  }
+
   static boolean matchesName(Pattern pattern, String name) {
     return pattern.matcher(normalizeName(name)).matches();
   }
@@ -175,7 +191,7 @@ public final class ColumnNames {
   }
 
   /** A name without a currency symbol agrees with any other. */
-  static boolean differInCurrency(String name, String otherName) {
+  public static boolean differInCurrency(String name, String otherName) {
     String currency = findCurrency(name);
     String otherCurrency = findCurrency(otherName);
     return !currency.isEmpty() && !otherCurrency.isEmpty() && !currency.equals(otherCurrency);

@@ -18,16 +18,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of {@code --columns}: an ordered list of names or roles, and ROLE=NAME entries. */
 public final class ColumnOption {
-  static final String NAME_HINT =
-      "; name the columns with --columns source=NAME,target=NAME,weight=NAME";
-  private static final String SKIP = "-";
+  public static final String DEFAULT_NAME = "--columns";
+  static final String SKIP = "-";
+  static final String ROW_NAMES_ENTRY = "(?i)row_names=(true|false)";
 
+  private final String optionName;
+  private final TableKind kind;
   private final String description;
   private final List<ColumnRole> requiredRoles;
   private final List<String> ordered = new ArrayList<>();
@@ -35,10 +38,13 @@ public final class ColumnOption {
   private final Set<ColumnRole> disabledRoles = EnumSet.noneOf(ColumnRole.class);
   private @Nullable Boolean rowNames;
 
-  /** Checks the syntax of {@code entries}. */
-  ColumnOption(List<String> entries, List<ColumnRole> requiredRoles) {
+  /** Checks the syntax of {@code entries}, the values of the option {@code optionName}. */
+  ColumnOption(
+      String optionName, TableKind kind, List<String> entries, List<ColumnRole> requiredRoles) {
+    this.optionName = optionName;
+    this.kind = kind;
     this.requiredRoles = requiredRoles;
-    description = "--columns " + quoteText(String.join(",", entries));
+    description = optionName + " " + quoteText(String.join(",", entries));
     entries.forEach(entry -> addEntry(entry.strip()));
     if (isOrdered() && ordered.size() < requiredRoles.size()) {
       throw createError("needs a source, a target and a weight, unless --default-weight is given");
@@ -52,7 +58,7 @@ public final class ColumnOption {
     String[] parts = entry.split("\\s*=\\s*", 2);
     if (parts.length == 1) {
       ordered.add(entry);
-    } else if (entry.matches("(?i)row_names=(true|false)")) {
+    } else if (entry.matches(ROW_NAMES_ENTRY)) {
       rowNames = Boolean.parseBoolean(parts[1]);
     } else {
       ColumnRole role = ColumnNames.findRole(parts[0]);
@@ -65,6 +71,29 @@ public final class ColumnOption {
         namesByRole.put(role, parts[1]);
       }
     }
+  }
+
+  /** Returns the option by which the command line describes this table, such as --columns. */
+  public String getName() {
+    return optionName;
+  }
+
+  /** Returns the advice to name the required columns. */
+  String describeNaming() {
+    return describeNaming(optionName, kind);
+  }
+
+  static String describeNaming(String optionName, TableKind kind) {
+    return kind.defaultRoles().stream()
+        .map(role -> kind.getLabel(role) + "=NAME")
+        .collect(Collectors.joining(",", "name the columns with " + optionName + " ", ""));
+  }
+
+  /** Returns the error for a role that each of the columns {@code candidates} could have. */
+  String describeCandidates(
+      List<String> header, List<Integer> candidates, String label, String entries) {
+    return "each of the columns %s could be the %s; choose one with %s %s"
+        .formatted(ColumnNames.quoteNames(header, candidates), label, optionName, entries);
   }
 
   public boolean isOrdered() {
@@ -127,7 +156,11 @@ public final class ColumnOption {
                 && !isConsistent(ColumnNames.findRoles(header), roles));
     if (!header.isEmpty() && (!isComplete(roles) || contradicted)) {
       throw new InvalidRowException(
-          describeHeader(header) + " has no column " + quoteText(missing.get()) + NAME_HINT);
+          describeHeader(header)
+              + " has no column "
+              + quoteText(missing.get())
+              + "; "
+              + describeNaming());
     }
     if (!isComplete(roles)) {
       throw new InvalidRowException(
@@ -154,13 +187,16 @@ public final class ColumnOption {
     if (isComplete(meanings) && (meanings.contains(WEIGHT) || !meanings.contains(IGNORED))) {
       if (meanings.indexOf(TARGET) < meanings.indexOf(SOURCE) && hasMisplacedEntry(header)) {
         throw new InvalidRowException(
-            description + " may or may not swap source and target" + NAME_HINT);
+            description + " may or may not swap source and target" + "; " + describeNaming());
       }
     } else if (ordered.size() == positional.size() && isConsistent(meanings, positional)) {
       meanings = positional;
     } else {
       throw new InvalidRowException(
-          description + " is not in the order [edge_id,]source,target,weight" + NAME_HINT);
+          description
+              + " is not in the order [edge_id,]source,target,weight"
+              + "; "
+              + describeNaming());
     }
     List<ColumnRole> roles = new ArrayList<>(Collections.nCopies(header.size(), IGNORED));
     for (int i = 0; i < ordered.size(); i++) {

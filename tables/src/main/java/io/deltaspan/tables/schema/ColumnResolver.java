@@ -2,10 +2,13 @@ package io.deltaspan.tables.schema;
 
 import static io.deltaspan.tables.schema.ColumnRole.EDGE_ID;
 import static io.deltaspan.tables.schema.ColumnRole.IGNORED;
+import static io.deltaspan.tables.schema.ColumnRole.SOURCE;
+import static io.deltaspan.tables.schema.ColumnRole.TARGET;
 import static io.deltaspan.tables.schema.ColumnRole.WEIGHT;
 
 import io.deltaspan.tables.values.InvalidRowException;
 import io.deltaspan.tables.values.Lines;
+import io.deltaspan.tables.values.NullMarkers;
 import io.deltaspan.tables.values.NumberParser;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,7 +16,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * in the input of a derivation's base, then by {@link ColumnNames}, or without a header by
  * position.
  */
-public sealed class ColumnResolver
-    permits ListColumnResolver, PairColumnResolver, PointColumnResolver {
+public sealed class ColumnResolver permits ListColumnResolver, NamedColumnResolver {
   static final String UNIT_WEIGHT_HINT = "pass --default-weight 1 to give every edge the weight 1";
 
   private final TableKind kind;
@@ -37,7 +38,19 @@ public sealed class ColumnResolver
 
   /** Creates the resolver of a load. Checks the syntax of {@code columns}, the option's entries. */
   public ColumnResolver(@Nullable List<String> columns, ValueOptions values) {
-    this(TableKind.EDGES, columns, values, values.defaultWeight() != null, BaseColumns.NONE, true);
+    this(columns, values, true);
+  }
+
+  /** {@code directed} is false if the load has the option --undirected. */
+  public ColumnResolver(@Nullable List<String> columns, ValueOptions values, boolean directed) {
+    this(
+        TableKind.EDGES,
+        ColumnOption.DEFAULT_NAME,
+        columns,
+        values,
+        values.defaultWeight() != null,
+        BaseColumns.NONE,
+        directed);
   }
 
   /**
@@ -46,17 +59,23 @@ public sealed class ColumnResolver
    * @param idTypeQuery whether the snapshot has text ids; called at most once, if that matters
    */
   ColumnResolver(
-      TableKind kind, ValueOptions values, boolean weightOptional, BooleanSupplier idTypeQuery) {
-    this(kind, null, values, weightOptional, BaseColumns.NONE, true);
+      TableKind kind,
+      String optionName,
+      List<String> columns,
+      ValueOptions values,
+      BooleanSupplier idTypeQuery) {
+    this(kind, optionName, columns, values, false, BaseColumns.NONE, true);
     this.idTypeQuery = idTypeQuery;
   }
 
   /**
+   * @param optionName the option whose entries are {@code columns}
    * @param weightOptional whether an edge list may lack its weight column
    * @param directed whether the snapshot of {@code base} is
    */
   public ColumnResolver(
       TableKind kind,
+      String optionName,
       @Nullable List<String> columns,
       ValueOptions values,
       boolean weightOptional,
@@ -69,6 +88,8 @@ public sealed class ColumnResolver
     this.directed = directed;
     option =
         new ColumnOption(
+            optionName,
+            kind,
             Objects.requireNonNullElse(columns, List.of()),
             kind.equals(TableKind.EDGES) ? listRequiredRoles(kind, weightOptional) : List.of());
   }
@@ -93,7 +114,7 @@ public sealed class ColumnResolver
     return base;
   }
 
-  boolean isDirected() {
+  public boolean isDirected() {
     return directed;
   }
 
@@ -106,11 +127,25 @@ public sealed class ColumnResolver
   }
 
   /** Returns whether the ids are known to be text before any row is read. */
-  boolean hasTextIds() {
+  public boolean hasTextIds() {
     if (hasTextIds == null) {
       hasTextIds = idTypeQuery.getAsBoolean();
     }
     return hasTextIds;
+  }
+
+  /** Returns whether the first value of a column leaves it open that it holds ids or numbers. */
+  boolean mayFitRole(Table table, int index, ColumnRole role) {
+    return table
+            .readFirstValue(index)
+            .filter(value -> !NumberParser.isNumeric(value) && !NullMarkers.mayBeMissing(value))
+            .isEmpty()
+        || (role != WEIGHT && hasTextIds());
+  }
+
+  /** Returns whether {@code record}, the first and without a number, may be a row of text ids. */
+  boolean mayBeTextRow(HeadRecord record) {
+    return option.listsRoles();
   }
 
   /** Returns whether the separator of {@code record} can be that of this kind of table. */
@@ -186,19 +221,24 @@ public sealed class ColumnResolver
     return base.namesByRole().keySet().stream()
         .filter(role -> base.hasName(role, name))
         .min(Comparator.naturalOrder())
-        .orElseGet(() -> ColumnNames.findRole(name));
+        .orElseGet(() -> findMeaning(name));
+  }
+
+  /** Returns the role that {@code name} means by itself in this kind of table. */
+  ColumnRole findMeaning(String name) {
+    return ColumnNames.findRole(name);
   }
 
   /** Returns whether {@code name}, in a comment, says that its column lacks {@code role}. */
   boolean contradictsRole(String name, ColumnRole role) {
-    if (role == IGNORED || role == ColumnRole.VERTEX || base.hasName(role, name)) {
+    if (role == IGNORED || kind == TableKind.VERTEX_IDS || base.hasName(role, name)) {
       return false;
     }
     // A capital letter may start a sentence.
     boolean hadOtherUse =
         base.hasOtherUse(role, name)
             && (!name.matches("\\p{Lu}\\p{Ll}+") || base.listNames(IGNORED).contains(name));
-    ColumnRole meaning = ColumnNames.findRole(name);
+    ColumnRole meaning = findMeaning(name);
     return hadOtherUse
         || (role == WEIGHT && namesOtherUnit(name))
         || (meaning != IGNORED
@@ -208,7 +248,7 @@ public sealed class ColumnResolver
 
   /** Returns whether {@code columnName} is a specific weight, and another than the base's. */
   private boolean namesOtherUnit(String columnName) {
-    String name = columnName.replaceFirst("(?i)^(new|updated)|(new|updated)$", "");
+    String name = ColumnNames.stripUpdateMarker(columnName);
     List<String> baseNames = base.listNames(WEIGHT);
     return ColumnNames.findRole(name) == WEIGHT
         && !ColumnNames.matchesName(ColumnNames.GENERIC_WEIGHT, name)
@@ -248,9 +288,15 @@ public sealed class ColumnResolver
   /** Returns the roles that the option gives, or the default ones of a table without a header. */
   private List<ColumnRole> assignListedRoles(Table table) {
     List<String> header = table.getHeader();
+    if (header.isEmpty() && kind.needsHeader()) {
+      throw new InvalidRowException(
+          "the file has no header; add one with the names edge_id and those of its attributes");
+    }
     if (header.isEmpty() && !option.getNamesByRole().isEmpty()) {
       throw new InvalidRowException(
-          "--columns names columns, but the file has no header; list them in order, as in --columns edge_id,source,target,weight");
+          option.getName()
+              + " names columns, but the file has no header; list them in order, as in "
+              + describeOrder());
     }
     List<ColumnRole> roles =
         new ArrayList<>(
@@ -267,15 +313,35 @@ public sealed class ColumnResolver
     return roles;
   }
 
+  /** Returns an option that lists the roles of this kind of table in order. */
+  private String describeOrder() {
+    return option.getName()
+        + (kind == TableKind.EDGES ? " edge_id," : " ")
+        + kind.formatOrder(kind.defaultRoles());
+  }
+
   /** Returns the roles of a format that defines its own columns. */
   List<ColumnRole> resolveFixedRoles(String formatName, int columnCount) {
-    if (!kind.equals(TableKind.EDGES)) {
-      throw new InvalidRowException("a " + formatName + " file has no edge_id column");
+    if (!kind.hasRole(TARGET)) {
+      throw new InvalidRowException(
+          "a %s file has no %s column"
+              .formatted(
+                  formatName,
+                  kind.hasCoordinates()
+                      ? "longitude"
+                      : kind.getLabel(kind.defaultRoles().getFirst())));
     }
-    List<ColumnRole> roles = selectLeadingRoles(columnCount);
+    if (kind == TableKind.DEMANDS && columnCount < kind.defaultRoles().size()) {
+      throw new InvalidRowException("this " + formatName + " file has no values for the demands");
+    }
+    List<ColumnRole> roles =
+        kind == TableKind.PAIRS
+            ? List.of(SOURCE, TARGET, IGNORED).subList(0, columnCount)
+            : selectLeadingRoles(columnCount);
     List<ColumnRole> listed =
         option.getOrderedRoles().stream().filter(role -> role != IGNORED).toList();
-    if ((option.isOrdered() && !listed.equals(roles))
+    if ((option.isOrdered()
+            && !listed.equals(roles.stream().filter(role -> role != IGNORED).toList()))
         || roles.stream().anyMatch(option.getDisabledRoles()::contains)) {
       throw new InvalidRowException(
           "a " + formatName + " file defines its own columns; load it without --columns");
@@ -332,11 +398,7 @@ public sealed class ColumnResolver
               : "the weight column is missing; " + UNIT_WEIGHT_HINT);
     }
     throw new InvalidRowException(
-        "the file has %d column%s and no header; add a header, or list the columns in order, as in --columns %s%s"
-            .formatted(
-                columnCount,
-                columnCount == 1 ? "" : "s",
-                kind.equals(TableKind.EDGES) ? "edge_id," : "",
-                roles.stream().map(ColumnRole::getName).collect(Collectors.joining(","))));
+        "the file has %d column%s and no header; add a header, or list the columns in order, as in %s"
+            .formatted(columnCount, columnCount == 1 ? "" : "s", describeOrder()));
   }
 }

@@ -3,7 +3,10 @@ package io.deltaspan.tables.schema;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** What a column of an edge list holds. {@link ColumnNames} has the header names that say so. */
+/**
+ * What a column holds. {@link ColumnNames} has the header names that say so, and {@link TableKind}
+ * the label of each role: the single id of a list is a source, and a demand is a weight.
+ */
 public enum ColumnRole {
   SOURCE,
   TARGET,
@@ -13,8 +16,7 @@ public enum ColumnRole {
   REVERSE_WEIGHT,
   /** Whether a row is an arc in both directions, forward or backward. */
   DIRECTION,
-  /** The ids of a list of depots or targets. */
-  VERTEX,
+
   /** A column that the load skips. */
   IGNORED;
 

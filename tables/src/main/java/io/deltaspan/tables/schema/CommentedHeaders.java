@@ -6,7 +6,6 @@ import io.deltaspan.tables.values.Separator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,13 +44,12 @@ record CommentedHeaders(FileHead head, ColumnResolver columns, HeadRecord firstR
         || row.separator() == Separator.TAB;
   }
 
-  static String describeMismatch(HeadLine line, List<ColumnRole> roles) {
-    return "%s may be a header, but does not match the columns that the rows would have; write a header with one name for each field, or list the roles in the order of the columns, as in --columns %s"
+  static String describeMismatch(HeadLine line, ColumnResolver columns, List<ColumnRole> roles) {
+    return "%s may be a header, but does not match the columns that the rows would have; write a header with one name for each field, or list the roles in the order of the columns, as in %s %s"
         .formatted(
             InvalidRowException.quoteText(line.text()),
-            roles.stream()
-                .map(role -> role == ColumnRole.IGNORED ? "-" : role.getName())
-                .collect(Collectors.joining(",")));
+            columns.getOption().getName(),
+            columns.getKind().formatOrder(roles));
   }
 
   /** Returns the last comment whose names give the required roles. */
@@ -75,7 +73,8 @@ record CommentedHeaders(FileHead head, ColumnResolver columns, HeadRecord firstR
                         .anyMatch(index -> isMisplaced(names, index, roles)))
             .findFirst();
     if (header.isPresent()) {
-      throw head.createError(header.get().line(), describeMismatch(header.get().line(), roles));
+      throw head.createError(
+          header.get().line(), describeMismatch(header.get().line(), columns, roles));
     }
   }
 

@@ -73,6 +73,18 @@ public final class ExportHeader {
   }
 
   public static boolean marksDoubles(FileLayout layout) {
-    return isExport(layout) && layout.header().contains(FLOAT64);
+    return isExport(layout)
+        && layout.header().contains(FLOAT64)
+        && layout.findNote(InputNote.Kind.IGNORED_MARK).isEmpty();
+  }
+
+  /**
+   * Returns {@code layout} without a mark of doubles, unless {@code hasExportedValues} confirms it
+   * for the index of its column.
+   */
+  public static FileLayout verifyMark(FileLayout layout, IntPredicate hasExportedValues) {
+    return marksDoubles(layout) && !hasExportedValues.test(layout.header().size() - 1)
+        ? layout.withNote(new InputNote(InputNote.Kind.IGNORED_MARK, 0, 0, ""))
+        : layout;
   }
 }

@@ -20,7 +20,7 @@ final class FileHead {
   private final boolean wholeFile;
   private final List<HeadLine> lines;
   private final List<HeadLine> content;
-  private final int skippedLineCount;
+  private final List<HeadLine> skippedLines;
   private final List<InputNote> notes = new ArrayList<>();
 
   FileHead(String fileName, byte[] bytes, boolean wholeFile, int skipLineCount) {
@@ -28,7 +28,8 @@ final class FileHead {
     this.bytes = bytes;
     this.wholeFile = wholeFile;
     lines = HeadLine.splitLines(bytes, wholeFile);
-    skippedLineCount = Math.min(skipLineCount, lines.size());
+    int skippedLineCount = Math.min(skipLineCount, lines.size());
+    skippedLines = List.copyOf(lines.subList(0, skippedLineCount));
     if (skippedLineCount > 0) {
       notes.add(
           new InputNote(
@@ -43,7 +44,12 @@ final class FileHead {
   }
 
   int getSkippedLineCount() {
-    return skippedLineCount;
+    return skippedLines.size();
+  }
+
+  /** Returns the lines that the user skips, with their text. */
+  List<HeadLine> getSkippedLines() {
+    return skippedLines;
   }
 
   List<HeadLine> getLines() {

@@ -2,8 +2,11 @@ package io.deltaspan.tables.schema;
 
 import io.deltaspan.tables.values.InvalidRowException;
 import io.deltaspan.tables.values.Separator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Everything that a parser must know to read any chunk of one file.
@@ -19,6 +22,7 @@ import java.util.Map;
  * @param notes what the user should know about lines and columns that were skipped
  */
 public record FileLayout(
+    TableKind kind,
     Dialect dialect,
     Separator separator,
     List<ColumnRole> roles,
@@ -35,6 +39,7 @@ public record FileLayout(
   /** The layout of source, target and weight between commas. */
   public static final FileLayout DEFAULT =
       new FileLayout(
+          TableKind.EDGES,
           Dialect.EDGE_LIST,
           Separator.COMMA,
           TableKind.EDGES.defaultRoles(),
@@ -63,30 +68,50 @@ public record FileLayout(
   }
 
   public FileLayout withDecimalComma() {
+    return copyLayout(true, notes);
+  }
+
+  FileLayout withNote(InputNote note) {
+    return copyLayout(decimalComma, Stream.concat(notes.stream(), Stream.of(note)).toList());
+  }
+
+  private FileLayout copyLayout(boolean newDecimalComma, List<InputNote> newNotes) {
     return new FileLayout(
+        kind,
         dialect,
         separator,
         roles,
         declinedRoles,
         header,
-        true,
+        newDecimalComma,
         dataOffset,
         preambleLineCount,
         declaredVertexCount,
         declaredEdgeCount,
-        notes);
+        newNotes);
+  }
+
+  /** Returns whether this is a text file with a header that it does not take from another. */
+  public boolean hasOwnHeader() {
+    return !header.isEmpty()
+        && dataOffset > 0
+        && findNote(InputNote.Kind.INHERITED_HEADER).isEmpty();
+  }
+
+  public Optional<InputNote> findNote(InputNote.Kind noteKind) {
+    return notes.stream().filter(note -> note.kind() == noteKind).findFirst();
   }
 
   public boolean hasColumn(ColumnRole role) {
     return roles.contains(role);
   }
 
-  /** Returns whether a note of {@code kind} covers the line at {@code lineIndex}. */
-  public boolean hasNote(InputNote.Kind kind, int lineIndex) {
+  /** Returns whether a note of {@code noteKind} covers the line at {@code lineIndex}. */
+  public boolean hasNote(InputNote.Kind noteKind, int lineIndex) {
     return notes.stream()
         .anyMatch(
             note ->
-                note.kind() == kind
+                note.kind() == noteKind
                     && lineIndex >= note.lineIndex()
                     && lineIndex < note.lineIndex() + note.lineCount());
   }
@@ -106,11 +131,12 @@ public record FileLayout(
 
   /** Returns whether the column at {@code index} is one of {@code attributes}, and has no role. */
   public boolean isAttribute(int index, AttributeColumns attributes) {
-    return roles.get(index) == ColumnRole.IGNORED && attributes.hasName(getColumnName(index));
+    return roles.get(index) == ColumnRole.IGNORED
+        && Arrays.stream(attributes.findColumns(header)).anyMatch(column -> column == index);
   }
 
   public List<String> formatNotes(String fileName) {
-    return notes.stream().map(note -> note.format(fileName)).toList();
+    return notes.stream().map(note -> note.format(fileName, kind)).toList();
   }
 
   /** Names the line, or the row of a Parquet file, at {@code dataLineIndex} after the preamble. */

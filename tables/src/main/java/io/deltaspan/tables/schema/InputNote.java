@@ -12,6 +12,14 @@ import static io.deltaspan.tables.values.InvalidRowException.quoteText;
 public record InputNote(Kind kind, int lineIndex, int lineCount, String text) {
   public enum Kind {
     SKIPPED_BY_OPTION,
+    /** One of the lines that {@code --skip-lines} skipped fits the columns of the rows. */
+    SKIPPED_ROW,
+    /** Of the several files of a command, this one has its header within {@code --skip-lines}. */
+    KEPT_HEADER,
+    /**
+     * The last column has the name of an export's mark of doubles, but the file is no such export.
+     */
+    IGNORED_MARK,
     TITLE,
     /** A header whose names the roles in {@code --columns} override. */
     UNUSED_HEADER,
@@ -27,7 +35,7 @@ public record InputNote(Kind kind, int lineIndex, int lineCount, String text) {
     return new InputNote(kind, line.index(), 1, line.text());
   }
 
-  public String format(String fileName) {
+  String format(String fileName, TableKind tableKind) {
     String line = "line %d, %s,".formatted(lineIndex + 1, quoteText(text));
     return fileName
         + ": "
@@ -35,16 +43,21 @@ public record InputNote(Kind kind, int lineIndex, int lineCount, String text) {
           case SKIPPED_BY_OPTION ->
               "skipped %d line(s) for --skip-lines, starting with %s"
                   .formatted(lineCount, quoteText(text));
+          case SKIPPED_ROW -> line + " was skipped, although it could be a row";
+          case KEPT_HEADER -> "did not apply --skip-lines, which would skip the header";
+          case IGNORED_MARK ->
+              "the column float64 is not the mark of an exported snapshot, so it does not change the arithmetic";
           case TITLE ->
               "skipped %d title line(s) above line %d, starting with %s"
                   .formatted(lineCount, lineIndex + lineCount + 1, quoteText(text));
           case UNUSED_HEADER -> "skipped " + line + " as the header";
           case INHERITED_HEADER -> "has no header, so it takes that of the first file";
           case TEXT_ROW ->
-              "read "
-                  + line
-                  + " as an edge; if it is a header"
-                  + ColumnOption.NAME_HINT.replace(';', ',');
+              "read %s as %s; if it is a header, %s"
+                  .formatted(
+                      line,
+                      tableKind == TableKind.EDGES ? "an edge" : "a row",
+                      ColumnOption.describeNaming(ColumnOption.DEFAULT_NAME, tableKind));
           case IGNORED_RULE -> "ignored that " + text;
         };
   }

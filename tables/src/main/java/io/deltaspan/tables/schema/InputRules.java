@@ -8,7 +8,9 @@ package io.deltaspan.tables.schema;
 public enum InputRules {
   /** Commit 13cda3d7. Earlier releases stored no version. */
   VERSION_3,
-  VERSION_4;
+  /** Release 0.3.0. */
+  VERSION_4,
+  VERSION_5;
 
-  public static final InputRules CURRENT = VERSION_4;
+  public static final InputRules CURRENT = VERSION_5;
 }

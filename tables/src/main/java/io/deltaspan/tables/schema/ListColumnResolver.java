@@ -22,8 +22,8 @@ final class ListColumnResolver extends ColumnResolver {
   private final @Nullable String idColumn;
 
   /** {@code idColumn} is the value of {@code --id-column}. */
-  ListColumnResolver(@Nullable String idColumn, BooleanSupplier idTypeQuery) {
-    super(TableKind.VERTEX_IDS, ValueOptions.DEFAULT, false, idTypeQuery);
+  ListColumnResolver(@Nullable String idColumn, ValueOptions values, BooleanSupplier idTypeQuery) {
+    super(TableKind.VERTEX_IDS, "--id-column", List.of(), values, idTypeQuery);
     this.idColumn = idColumn;
   }
 
@@ -88,18 +88,12 @@ final class ListColumnResolver extends ColumnResolver {
     }
     List<ColumnRole> roles =
         new ArrayList<>(Collections.nCopies(header.size(), ColumnRole.IGNORED));
-    roles.set(isSingle ? 0 : selectColumn(table, named), ColumnRole.VERTEX);
+    roles.set(isSingle ? 0 : selectColumn(table, named), ColumnRole.SOURCE);
     return new TableRoles(roles, Map.of());
   }
 
-  /** Returns whether {@code header} is that of an output of {@code snap}. */
-  static boolean isSnapped(List<String> header) {
-    return header.size() > 2
-        && header.subList(header.size() - 2, header.size()).equals(PointTable.ADDED_NAMES);
-  }
-
   /** Returns the columns that are not the row index of pandas or R. */
-  static List<Integer> listNamedColumns(List<String> header) {
+  private static List<Integer> listNamedColumns(List<String> header) {
     return ColumnNames.filterColumns(
         header, name -> !ColumnNames.matchesName(ColumnNames.ROW_INDEX, name));
   }
@@ -130,8 +124,8 @@ final class ListColumnResolver extends ColumnResolver {
       if (candidates.isEmpty() && header.contains(idColumn)) {
         candidates = List.of(header.indexOf(idColumn));
       }
-    } else if (isSnapped(header)) {
-      candidates = List.of(header.size() - 2);
+    } else if (header.size() > 2 && SnapOutput.findVertexColumn(header) >= 0) {
+      candidates = List.of(SnapOutput.findVertexColumn(header));
     } else if (named.size() == 1 && isOnlyCandidate(table, named.getFirst())) {
       candidates = named;
     } else {
@@ -167,7 +161,9 @@ final class ListColumnResolver extends ColumnResolver {
         || findIdColumns(header, ColumnNames.VERTEX).contains(index)
         || IntStream.range(0, header.size())
             .filter(other -> other != index && !table.readFirstValue(other).orElse("0").isEmpty())
-            .allMatch(other -> numbersRows(table.readIds(other)));
+            .allMatch(
+                other ->
+                    table.readTexts(other).filter(ListColumnResolver::numbersRows).isPresent());
   }
 
   /**
@@ -176,7 +172,7 @@ final class ListColumnResolver extends ColumnResolver {
    */
   private static boolean mayBeOwnKey(Table table, int index) {
     List<String> header = table.getHeader();
-    List<String> ids = table.readIds(index);
+    List<String> ids = table.readTexts(index).orElse(List.of());
     return !findColumns(header, ColumnNames.POSSIBLE_VERTEX).isEmpty()
         || (ids.stream().anyMatch(NumberParser::isNumeric)
             && (ColumnRole.normalizeName(header.get(index)).matches("ids?")
@@ -189,7 +185,10 @@ final class ListColumnResolver extends ColumnResolver {
         .anyMatch(
             first ->
                 IntStream.range(0, ids.size())
-                    .allMatch(row -> ids.get(row).equals(Integer.toString(first + row))));
+                    .allMatch(
+                        row ->
+                            List.of("" + (first + row), (first + row) + ".0")
+                                .contains(ids.get(row))));
   }
 
   /** Among several columns, a plural such as customers is a count. */

@@ -3,8 +3,6 @@ package io.deltaspan.tables.schema;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.FileContent;
-import io.deltaspan.tables.compression.TextDecoder;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -18,10 +16,6 @@ public record LocalFile(String getName, byte[] bytes) implements FileContent {
     T readContent(InputStream input) throws IOException;
   }
 
-  static LocalFile readWhole(Path path) {
-    return new LocalFile(path.toString(), readFile(path, InputStream::readAllBytes));
-  }
-
   /** Reads {@code path}, which may be a pipe. */
   public static <T> T readFile(Path path, ContentReader<T> reader) {
     try (InputStream input = Files.newInputStream(path)) {
@@ -31,6 +25,11 @@ public record LocalFile(String getName, byte[] bytes) implements FileContent {
     }
   }
 
+  /** Returns whether {@code path} is a pipe, which does not report that its writer has failed. */
+  public static boolean isPiped(Path path) {
+    return !Files.isRegularFile(path);
+  }
+
   static DeltaspanException createReadError(Path path, IOException failure) {
     return new DeltaspanException(
         ErrorCode.INVALID_INPUT,
@@ -38,16 +37,6 @@ public record LocalFile(String getName, byte[] bytes) implements FileContent {
             ? path + " does not exist"
             : "cannot read " + path + ": " + failure.getMessage(),
         failure);
-  }
-
-  /** Returns all lines of a text file, which may be compressed. */
-  FileHead readLines(SchemaResolver resolver) {
-    if (!TextDecoder.isEncoded(bytes)) {
-      return resolver.readHead(getName, bytes, true);
-    }
-    ByteArrayOutputStream decoded = new ByteArrayOutputStream();
-    TextDecoder.decodeFile(this, decoded);
-    return resolver.readHead(getName, decoded.toByteArray(), true);
   }
 
   @Override

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param demands by row; empty if they were not read
  * @param demandFormat holds any sum of the demands exactly
  * @param locator names the file and the line of a row
- * @param notes the skipped lines
+ * @param notes the skipped lines and the columns
  */
 public record PairList(
     List<String> ids,
@@ -28,13 +28,19 @@ public record PairList(
     WeightFormat demandFormat,
     IntFunction<String> locator,
     List<String> notes) {
-  /** The values of the options {@code --columns} to {@code --decimal-separator}. */
+  /**
+   * How to read one file.
+   *
+   * @param isInbound whether the job's routes lead from the vertices to the sources
+   * @param isPiped whether the file came from a pipe, whose text must end with a newline
+   */
   public record Options(
       boolean hasDemands,
+      boolean isInbound,
+      boolean isPiped,
       List<String> columns,
-      int skipLineCount,
-      boolean keepsTotals,
-      @Nullable String decimalSeparator) {}
+      @Nullable String decimalSeparator,
+      TableOptions table) {}
 
   /**
    * Reads a whole file. Throws INVALID_INPUT if it is ambiguous, has a bad row or has none.

@@ -1,72 +1,45 @@
 package io.deltaspan.tables.schema;
 
+import static io.deltaspan.tables.schema.ColumnRole.SOURCE;
+import static io.deltaspan.tables.schema.ColumnRole.TARGET;
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 
+import io.deltaspan.format.ExactSum;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
-import io.deltaspan.tables.compression.TextDecoder;
-import io.deltaspan.tables.parquet.ParquetReader;
 import io.deltaspan.tables.rows.EndpointColumns;
 import io.deltaspan.tables.rows.ParsedChunk;
-import io.deltaspan.tables.rows.WeightColumn;
 import io.deltaspan.tables.rows.WeightRange;
-import io.deltaspan.tables.rows.WeightReader.Notation;
-import io.deltaspan.tables.text.ChunkParser;
-import io.deltaspan.tables.values.InvalidRowException;
-import io.deltaspan.tables.values.Separator;
-import io.deltaspan.tables.values.WeightOptions;
+import io.deltaspan.tables.validation.LocalTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
-/** Reads a {@link PairList} with the parsers of edge lists. It parses the text written to it. */
-final class PairReader extends OutputStream {
-  private static final int CHUNK_BYTES = 1 << 20;
-  private static final int SLICE_ROW_COUNT = 1 << 20;
-  private static final long MAX_WINDOW_BYTES = 32 << 20;
-
+/** Builds a {@link PairList} from the chunks of one file. */
+final class PairReader implements LocalTableReader.Listener {
   /** Covers the growth of the lists, and the caller's order of the rows. */
   private static final int BYTES_PER_ROW = 32;
 
+  private static final int BYTES_PER_SKIPPED_LINE = 16;
   private static final int BYTES_PER_ID = 96;
+  private static final int IDS_PER_RESERVATION = 1 << 12;
 
   private final String fileName;
   private final PairList.Options options;
-  private final ValueOptions values;
-  private final PairColumnResolver columns;
+  private final ColumnResolver columns;
   private final LongConsumer memoryListener;
-  private final ByteArrayOutputStream pendingText = new ByteArrayOutputStream();
   private final Object2IntOpenHashMap<String> indexOfId = new Object2IntOpenHashMap<>();
   private final List<String> ids = new ArrayList<>();
   private final IntArrayList sources = new IntArrayList();
   private final IntArrayList vertices = new IntArrayList();
-  private final List<WeightColumn> demandChunks = new ArrayList<>();
-  private final Map<Notation, Integer> firstRowOfNotation = new EnumMap<>(Notation.class);
-
-  /** From each of these rows on, the line index exceeds the row index by the value. */
-  private final NavigableMap<Integer, Long> lineOffsets = new TreeMap<>();
-
-  private @Nullable FileLayout layout;
-
-  /** The lines after the preamble that have been parsed. */
-  private long lineCount;
-
   private long memoryBytes;
 
   PairReader(
@@ -77,154 +50,95 @@ final class PairReader extends OutputStream {
     this.fileName = fileName;
     this.options = options;
     this.memoryListener = memoryListener;
-    values =
-        ValueOptions.parse(
-            new WeightOptions(false, null),
-            options.decimalSeparator(),
-            options.hasDemands() ? null : "1",
-            false,
-            null,
-            options.keepsTotals());
-    columns = new PairColumnResolver(options.columns(), options.hasDemands(), values, idTypeQuery);
+    columns =
+        NamedColumnResolver.create(
+            options.hasDemands() ? TableKind.DEMANDS : TableKind.PAIRS,
+            options.columns(),
+            ValueOptions.parse(
+                ValueOptions.DEFAULT.weights(),
+                options.decimalSeparator(),
+                null,
+                false,
+                null,
+                options.table().keepTotals()),
+            options.isInbound(),
+            idTypeQuery);
   }
 
   PairList readFile(InputStream input) throws IOException {
-    byte[] head = input.readNBytes(SchemaResolver.HEAD_SIZE_BYTES);
-    try {
-      if (ParquetReader.isParquet(head)) {
-        readParquet(readWhole(head, input));
-      } else {
-        if (TextDecoder.isEncoded(head)) {
-          TextDecoder.decodeFile(readWhole(head, input), this, MAX_WINDOW_BYTES);
-        } else {
-          write(head, 0, head.length);
-          input.transferTo(this);
-        }
-        parseText(true);
-      }
-    } catch (InvalidRowException failure) {
-      throw createError(fileName + ": " + failure.getMessage());
+    LocalTableReader reader = new LocalTableReader(columns, options.table(), 1, this);
+    FileLayout layout = reader.readPart(fileName, input, options.isPiped());
+    List<String> notes = reader.validateTable(fileName);
+    LocalTable table = reader.table;
+    boolean isSymmetric = layout.dialect() == FileLayout.Dialect.SYMMETRIC_MATRIX;
+    WeightFormat format = selectFormat(table, isSymmetric ? 2L * sources.size() : sources.size());
+    long[] demands = takeDemands(table, format);
+    int[] rows = null;
+    if (isSymmetric) {
+      rows = mirrorRows();
+      notes.add(fileName + ": the matrix is symmetric, so each entry counts in both directions");
+    } else if (indexOfId.containsKey("")) {
+      rows = removeUnsnappedRows(notes);
     }
     if (sources.isEmpty()) {
       throw createError(fileName + " contains no pairs");
     }
-    FileLayout fileLayout = Objects.requireNonNull(layout);
-    refuseThousandsPoints(fileLayout);
-    return createList(fileLayout.formatNotes(fileName));
+    sources.trim();
+    vertices.trim();
+    int[] fileRows = rows;
+    long[] values =
+        fileRows == null || demands.length == 0
+            ? demands
+            : IntStream.of(fileRows).mapToLong(row -> demands[row]).toArray();
+    return new PairList(
+        ids,
+        sources.elements(),
+        vertices.elements(),
+        values,
+        format.float64() ? selectExactSums(values) : format,
+        row -> table.describeRow(fileRows == null ? row : fileRows[row]),
+        notes);
   }
 
-  private LocalFile readWhole(byte[] head, InputStream input) throws IOException {
-    ByteArrayOutputStream content = new ByteArrayOutputStream();
-    for (byte[] block = head; block.length > 0; block = input.readNBytes(CHUNK_BYTES)) {
-      addMemory(3L * block.length);
-      content.write(block);
-    }
-    return new LocalFile(fileName, content.toByteArray());
-  }
-
-  private void addMemory(long sizeBytes) {
+  @Override
+  public void addMemory(long sizeBytes) {
     memoryBytes += sizeBytes;
     memoryListener.accept(memoryBytes);
   }
 
-  private void readParquet(LocalFile file) {
-    try (ParquetReader reader = new ParquetReader(file)) {
-      FileLayout fileLayout = reader.detectLayout(columns);
-      layout = fileLayout;
-      for (ParquetReader.Slice slice : reader.listSlices(SLICE_ROW_COUNT)) {
-        addRows(reader.readSlice(slice, fileLayout, values));
-      }
-    }
+  @Override
+  public void borrowMemory(long sizeBytes) {
+    memoryListener.accept(memoryBytes + sizeBytes);
   }
 
   @Override
-  public void write(int value) {
-    write(new byte[] {(byte) value}, 0, 1);
-  }
-
-  @Override
-  public void write(byte[] bytes, int offset, int length) {
-    pendingText.write(bytes, offset, length);
-    if (pendingText.size() >= CHUNK_BYTES + ChunkParser.MAX_RECORD_SIZE_BYTES) {
-      parseText(false);
-    }
-  }
-
-  private void parseText(boolean endsFile) {
-    byte[] text = pendingText.toByteArray();
-    if (layout == null) {
-      byte[] head = Arrays.copyOf(text, Math.min(text.length, SchemaResolver.HEAD_SIZE_BYTES));
-      layout =
-          new SchemaResolver(columns, options.skipLineCount(), false, null)
-              .detectLayout(fileName, head);
-      text = Arrays.copyOfRange(text, layout.dataOffset(), text.length);
-    }
-    ParsedChunk chunk = new ChunkParser(text, endsFile, layout, values).parseChunk();
-    addRows(chunk);
-    pendingText.reset();
-    pendingText.writeBytes(chunk.getRemainder());
-  }
-
-  private void addRows(ParsedChunk chunk) {
-    refuseBadLines(chunk);
-    int firstRow = sources.size();
-    int firstId = ids.size();
-    addIds(chunk.getEndpoints(), ColumnRole.SOURCE, sources);
-    addIds(chunk.getEndpoints(), ColumnRole.TARGET, vertices);
-    for (int row = 0, offset = -1; row < chunk.getRowCount(); row++) {
-      if (chunk.getLineIndex(row) - row != offset) {
-        offset = chunk.getLineIndex(row) - row;
-        lineOffsets.put(firstRow + row, lineCount + offset - firstRow);
-        memoryBytes += BYTES_PER_ID;
-      }
-    }
-    lineCount += chunk.getLineCount();
-    if (options.hasDemands()) {
-      demandChunks.add(chunk.getWeights());
-      for (Notation notation : Notation.values()) {
-        chunk
-            .getWeightReader(ColumnRole.WEIGHT)
-            .findFirstRow(notation)
-            .ifPresent(row -> firstRowOfNotation.putIfAbsent(notation, firstRow + row));
-      }
-    }
+  public void acceptChunk(FileLayout layout, ParsedChunk chunk) {
     addMemory(
         (long) BYTES_PER_ROW * chunk.getRowCount()
-            + ids.subList(firstId, ids.size()).stream()
-                .mapToLong(id -> BYTES_PER_ID + id.length())
-                .sum());
-  }
-
-  private void refuseBadLines(ParsedChunk chunk) {
-    String error = chunk.getError();
-    if (error != null) {
-      // The parsers name the roles and the options of a load.
-      String cause =
-          error
-              .replaceFirst("^weight ", "demand ")
-              .replaceFirst("^target ", "vertex ")
-              .replaceFirst("; pass --skip-missing-weights.*", "");
-      throw createError(locateLine(lineCount + chunk.getLineCount()) + ": " + cause);
-    }
-    if (chunk.getFirstCommentedRow().isPresent() && columns.hasTextIds()) {
-      throw createError(
-          locateLine(lineCount + chunk.getFirstCommentedRow().getAsInt())
-              + ": the line may be a comment or a row; remove it, or quote its first field");
+            + (long) BYTES_PER_SKIPPED_LINE * (chunk.getLineCount() - chunk.getRowCount()));
+    addIds(layout, chunk.getEndpoints(), SOURCE, sources);
+    addIds(layout, chunk.getEndpoints(), TARGET, vertices);
+    addMemory(0);
+    if (!options.hasDemands()) {
+      chunk.discardRows();
     }
   }
 
-  private void addIds(EndpointColumns endpoints, ColumnRole role, IntArrayList output) {
+  private void addIds(
+      FileLayout layout, EndpointColumns endpoints, ColumnRole role, IntArrayList output) {
     Long2IntOpenHashMap indexOfValue = new Long2IntOpenHashMap();
     indexOfValue.defaultReturnValue(-1);
     for (long value : endpoints.getColumn(role).toLongArray()) {
       int index = indexOfValue.get(value);
       if (index < 0) {
-        String id = endpoints.formatId(value);
-        // An integer in plain digits is stored as itself.
-        id = value >= 0 ? id : IdList.normalizeId(id, columns);
+        String id = IdList.decodeId(endpoints, value, layout, role, columns);
         index = indexOfId.computeIfAbsent(id, _ -> ids.size());
         if (index == ids.size()) {
           ids.add(id);
+          memoryBytes += BYTES_PER_ID + id.length();
+          if (ids.size() % IDS_PER_RESERVATION == 0) {
+            addMemory(0);
+          }
         }
         indexOfValue.put(value, index);
       }
@@ -232,66 +146,88 @@ final class PairReader extends OutputStream {
     }
   }
 
-  private String locateLine(long lineIndex) {
-    return Objects.requireNonNull(layout).describeLine(fileName, lineIndex);
-  }
-
-  private String locateRow(int row) {
-    return locateLine(row + Objects.requireNonNull(lineOffsets.floorEntry(row)).getValue());
-  }
-
-  /** Semicolons suggest a decimal comma, and no decimal format prints 1.250 beside 400. */
-  private void refuseThousandsPoints(FileLayout fileLayout) {
-    boolean hasSemicolons = fileLayout.separator() == Separator.SEMICOLON;
-    Integer row =
-        hasSemicolons || firstRowOfNotation.containsKey(Notation.INTEGER)
-            ? firstRowOfNotation.get(Notation.AMBIGUOUS_WITH_ZERO)
-            : null;
-    row = row == null && hasSemicolons ? firstRowOfNotation.get(Notation.AMBIGUOUS) : row;
-    if (row != null
-        && values.decimalComma() == null
-        && !firstRowOfNotation.containsKey(Notation.DECIMAL)) {
-      throw createError(
-          locateRow(row)
-              + ": the demand is ambiguous, because three digits follow every point; pass"
-              + " --decimal-separator ',' if 1.250 means 1250, or --decimal-separator '.' if it means 1.25");
+  /** Adds the reverse of each pair off the diagonal, and returns the file's row of every pair. */
+  private int[] mirrorRows() {
+    int rowCount = sources.size();
+    addMemory(2L * BYTES_PER_ROW * rowCount);
+    int[] rows =
+        IntStream.concat(
+                IntStream.range(0, rowCount),
+                IntStream.range(0, rowCount)
+                    .filter(row -> sources.getInt(row) != vertices.getInt(row)))
+            .toArray();
+    for (int index = rowCount; index < rows.length; index++) {
+      sources.add(vertices.getInt(rows[index]));
+      vertices.add(sources.getInt(rows[index]));
     }
+    return rows;
   }
 
-  private PairList createList(List<String> notes) {
-    WeightFormat format = selectFormat();
+  /** Removes the points to which snap gave no vertex, and returns the file's row of every pair. */
+  private int[] removeUnsnappedRows(List<String> notes) {
+    addMemory((long) BYTES_PER_ROW / 2 * sources.size());
+    int emptyIndex = indexOfId.getInt("");
+    int[] rows =
+        IntStream.range(0, sources.size())
+            .filter(row -> sources.getInt(row) != emptyIndex && vertices.getInt(row) != emptyIndex)
+            .toArray();
+    notes.add(SnapOutput.describeSkippedPoints(fileName, sources.size() - rows.length));
+    ids.remove(emptyIndex);
+    for (IntArrayList column : List.of(sources, vertices)) {
+      for (int row = 0; row < rows.length; row++) {
+        int index = column.getInt(rows[row]);
+        column.set(row, index > emptyIndex ? index - 1 : index);
+      }
+      column.size(rows.length);
+    }
+    return rows;
+  }
+
+  private long[] takeDemands(LocalTable table, WeightFormat format) {
     long[] demands = new long[options.hasDemands() ? sources.size() : 0];
-    for (int offset = 0; !demandChunks.isEmpty(); ) {
-      long[] chunk = demandChunks.removeFirst().encodeWeights(format);
-      System.arraycopy(chunk, 0, demands, offset, chunk.length);
-      offset += chunk.length;
+    int offset = 0;
+    for (ParsedChunk chunk : table.streamChunks().filter(_ -> options.hasDemands()).toList()) {
+      long[] values = chunk.getWeights().encodeWeights(format);
+      System.arraycopy(values, 0, demands, offset, values.length);
+      offset += values.length;
     }
-    if (format.float64()) {
-      WeightSpan span = new WeightSpan();
-      Arrays.stream(demands).forEach(span::addWeight);
-      format = WeightFormat.ofExactSums(span);
-    }
-    sources.trim();
-    vertices.trim();
-    return new PairList(
-        ids, sources.elements(), vertices.elements(), demands, format, this::locateRow, notes);
+    return demands;
   }
 
-  /** Returns fixed point if that holds the sum of all demands. */
-  private WeightFormat selectFormat() {
+  /** No flow exceeds the sum of all demands, so that must be finite as a double. */
+  private WeightFormat selectExactSums(long[] demands) {
+    WeightSpan span = new WeightSpan();
+    ExactSum sum = new ExactSum(WeightFormat.FLOAT64);
+    for (long demand : demands) {
+      span.addWeight(demand);
+      sum.add(demand);
+    }
+    if (Double.isInfinite(sum.toDecimal().doubleValue())) {
+      throw createError(
+          "%s: the sum of the demands exceeds %s, the largest float64; use a larger unit"
+              .formatted(fileName, Double.MAX_VALUE));
+    }
+    return WeightFormat.ofExactSums(span);
+  }
+
+  /** Returns fixed point if that holds the sum of {@code rowCount} demands. */
+  private WeightFormat selectFormat(LocalTable table, long rowCount) {
     WeightRange range =
-        demandChunks.stream()
-            .map(chunk -> new WeightRange(chunk.getMaxMantissas()))
+        table
+            .streamChunks()
+            .map(ParsedChunk::getWeightRange)
             .reduce(WeightRange::mergeRange)
             .orElse(null);
-    if (range == null || !range.fitsFixedPoint(values.weights(), sources.size())) {
+    if (range == null
+        || rowCount == 0
+        || !range.fitsFixedPoint(columns.getValues().weights(), rowCount)) {
       return WeightFormat.FLOAT64;
     }
     WeightFormat fixedPoint = new WeightFormat(false, range.getMaxDecimalCount());
     BigDecimal maxSum =
         range
             .getMaxWeight(range.getDecimalCountOfLargestWeight())
-            .multiply(BigDecimal.valueOf(sources.size()));
+            .multiply(BigDecimal.valueOf(rowCount));
     return maxSum.compareTo(fixedPoint.toExactDecimal(WeightFormat.OVERFLOW)) < 0
         ? fixedPoint
         : WeightFormat.FLOAT64;

@@ -1,98 +1,158 @@
 package io.deltaspan.tables.schema;
 
 import static io.deltaspan.tables.values.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.quoteText;
 
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellCoordinates;
+import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.CsvText;
-import io.deltaspan.tables.RowWriter;
 import io.deltaspan.tables.TableFormat;
+import io.deltaspan.tables.parquet.ParquetAppender;
 import io.deltaspan.tables.parquet.ParquetColumn;
 import io.deltaspan.tables.parquet.ParquetReader;
 import io.deltaspan.tables.parquet.ParquetRowWriter;
-import io.deltaspan.tables.values.InvalidRowException;
-import java.math.BigDecimal;
+import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.validation.LocalTable;
+import io.deltaspan.tables.values.Lines;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table of points for {@code snap}, whose other columns are passed on to its output. */
 public final class PointTable {
-  private static final String VERTEX = "vertex";
-  private static final String SNAP_DISTANCE = "snap_distance";
-
-  static final List<String> ADDED_NAMES = List.of(VERTEX, SNAP_DISTANCE);
-
-  private static final Pattern INTEGER = Pattern.compile("|0|-?[1-9][0-9]{0,17}");
-  private static final Pattern NUMBER =
-      Pattern.compile("|-?(0|[1-9][0-9]{0,14})(\\.[0-9]+)?(E-?[0-9]+)?");
-
-  private record Column(String name, List<String> values) {}
-
   public final List<Double> longitudes = new ArrayList<>();
   public final List<Double> latitudes = new ArrayList<>();
-  public final List<String> notes = new ArrayList<>();
+  public final List<String> notes;
 
-  private final List<Column> columns = new ArrayList<>();
+  private final String fileName;
+  private final TableFormat outputFormat;
+
+  /** The copied columns, unless {@link #parquetFile} is copied as it is. */
+  private final List<TextColumn> columns = new ArrayList<>();
+
+  private @Nullable LocalFile parquetFile;
+
+  /** The columns of an earlier {@code snap}, which get new values. */
+  private final List<String> replacedNames;
 
   /**
-   * Reads {@code path}, which may be a pipe. Throws INVALID_INPUT if it has a bad row or none.
+   * Reads {@code path}, which may be a pipe. Throws INVALID_INPUT if it has a bad row or none, or
+   * if {@code outputFormat} cannot hold its columns.
    *
    * @param columnOption the entries of {@code --columns}
    */
-  public PointTable(Path path, @Nullable List<String> columnOption, int skipLineCount) {
-    ColumnResolver resolver = PointColumnResolver.forPoints(columnOption);
-    LocalFile file = LocalFile.readWhole(path);
-    try {
-      if (ParquetReader.isParquet(file.bytes())) {
-        readParquet(file, resolver);
-      } else {
-        readText(
-            file.readLines(new SchemaResolver(resolver, skipLineCount, false, null)),
-            resolver,
-            file.getName());
+  public PointTable(
+      Path path,
+      @Nullable List<String> columnOption,
+      TableOptions options,
+      TableFormat outputFormat) {
+    fileName = path.toString();
+    this.outputFormat = outputFormat;
+    ColumnResolver resolver =
+        NamedColumnResolver.create(
+            TableKind.POINTS,
+            columnOption,
+            ValueOptions.withoutWeights(options.keepTotals()),
+            false,
+            () -> false);
+    List<List<String>> rows = new ArrayList<>();
+    LocalTableReader reader = new LocalTableReader(resolver, options, 1, createListener(rows));
+    FileLayout layout = reader.readPart(path);
+    notes = reader.validateTable(fileName);
+    validatePoints(reader.table);
+    boolean isSnapped = SnapOutput.findVertexColumn(layout.header()) >= 0;
+    replacedNames = isSnapped ? SnapOutput.NAMES : List.of();
+    if (isSnapped) {
+      notes.add(fileName + ": replaced the columns vertex and snap_distance of an earlier snap");
+    }
+    if (parquetFile == null) {
+      addTextColumns(layout, rows, resolver.getValues().attributes());
+    } else if (outputFormat != TableFormat.PARQUET) {
+      addParquetColumns(parquetFile);
+    }
+    validateNames(
+        copiesParquet() ? layout.header() : columns.stream().map(TextColumn::name).toList());
+    columns.removeIf(column -> replacedNames.contains(column.name()));
+  }
+
+  private LocalTableReader.Listener createListener(List<List<String>> rows) {
+    return new LocalTableReader.Listener() {
+      @Override
+      public void acceptChunk(FileLayout layout, ParsedChunk chunk) {
+        for (int axis : new int[] {0, 1}) {
+          for (long bits :
+              chunk.getAttributeReaders().get(axis).takeSignedValues(WeightFormat.FLOAT64)) {
+            (axis == 0 ? longitudes : latitudes).add(Double.longBitsToDouble(bits));
+          }
+        }
       }
-    } catch (InvalidRowException e) {
-      throw createError(path + ": " + e.getMessage());
-    }
+
+      @Override
+      public Optional<Consumer<List<String>>> findFieldConsumer() {
+        return Optional.of(rows::add);
+      }
+
+      @Override
+      public void acceptParquet(LocalFile file) {
+        parquetFile = file;
+      }
+    };
+  }
+
+  private boolean copiesParquet() {
+    return parquetFile != null && outputFormat == TableFormat.PARQUET;
+  }
+
+  private void validatePoints(LocalTable table) {
     if (longitudes.isEmpty()) {
-      throw createError(path + " contains no points");
+      throw createError(fileName + " contains no points");
     }
-    // The output of an earlier snap gets new values.
-    columns.removeIf(
-        column ->
-            column.name.equalsIgnoreCase(VERTEX) || column.name.equalsIgnoreCase(SNAP_DISTANCE));
+    for (int row = 0; row < longitudes.size(); row++) {
+      if (!CellCoordinates.isValid(longitudes.get(row), latitudes.get(row))) {
+        throw createError(
+            "%s: the point (%s, %s) %s"
+                .formatted(
+                    table.describeRow(row),
+                    longitudes.get(row),
+                    latitudes.get(row),
+                    CellCoordinates.RANGE_RULE));
+      }
+    }
   }
 
-  private void readText(FileHead head, ColumnResolver resolver, String fileName) {
-    TextTable table = new TableDetector(head, resolver).detectTable(null).table();
-    head.getNotes().forEach(note -> notes.add(note.format(fileName)));
-    List<String> header = table.getHeader();
-    header.forEach(name -> columns.add(new Column(name, new ArrayList<>())));
-    int[] axes = resolver.getValues().attributes().findColumns(header);
-    table
-        .streamRows()
-        .forEach(
-            row -> {
-              if (row.countColumns() > header.size()) {
-                throw head.createError(
-                    row.line(),
-                    "expected %d fields, but found %d"
-                        .formatted(header.size(), row.fields().size()));
-              }
-              for (int index = 0; index < header.size(); index++) {
-                columns.get(index).values.add(row.getField(index));
-              }
-              var _ =
-                  head.locateErrors(
-                      row.line(), () -> addPoint(row.getField(axes[0]), row.getField(axes[1])));
-            });
+  private void addTextColumns(FileLayout layout, List<List<String>> rows, AttributeColumns axes) {
+    int[] axisColumns = axes.findColumns(layout.header());
+    for (int index = 0; index < layout.header().size(); index++) {
+      int column = index;
+      String name = layout.header().get(column);
+      if (name.indexOf('\ufffd') >= 0) {
+        throw createError(
+            "%s: the column name %s is not UTF-8 text; save the file as UTF-8"
+                .formatted(fileName, quoteText(name)));
+      }
+      List<String> values =
+          rows.stream().map(row -> column < row.size() ? row.get(column) : "").toList();
+      // A spreadsheet ends its rows with the separators of empty columns.
+      if (!name.isEmpty() || !values.stream().allMatch(String::isEmpty)) {
+        columns.add(
+            new TextColumn(
+                name,
+                values,
+                column == axisColumns[0]
+                    ? longitudes
+                    : column == axisColumns[1] ? latitudes : null));
+      }
+    }
   }
 
-  private void readParquet(LocalFile file, ColumnResolver resolver) {
+  private void addParquetColumns(LocalFile file) {
     try (ParquetReader reader = new ParquetReader(file)) {
       Table table = reader.openTable(_ -> true);
       List<String> omittedNames = new ArrayList<>();
@@ -101,107 +161,91 @@ public final class PointTable {
         table
             .readTexts(index)
             .ifPresentOrElse(
-                values -> columns.add(new Column(name, values)), () -> omittedNames.add(name));
+                values -> columns.add(new TextColumn(name, values, null)),
+                () -> omittedNames.add(name));
       }
       if (!omittedNames.isEmpty()) {
         notes.add(
-            file.getName()
-                + ": left out the columns that are neither numbers nor strings: "
-                + String.join(", ", omittedNames));
-      }
-      var _ = resolver.resolveRoles(table);
-    }
-    List<String> names = columns.stream().map(Column::name).toList();
-    resolver.getValues().attributes().validateHeader(names, true);
-    int[] axes = resolver.getValues().attributes().findColumns(names);
-    for (int row = 0; row < columns.getFirst().values.size(); row++) {
-      try {
-        var _ =
-            addPoint(columns.get(axes[0]).values.get(row), columns.get(axes[1]).values.get(row));
-      } catch (InvalidRowException e) {
-        throw createError("%s, row %d: %s".formatted(file.getName(), row + 1, e.getMessage()));
+            "%s: left out the columns that have no form as text, which only Parquet output keeps: %s"
+                .formatted(fileName, String.join(", ", omittedNames)));
       }
     }
   }
 
-  private boolean addPoint(String longitudeText, String latitudeText) {
-    double longitude = parseDegrees(longitudeText);
-    double latitude = parseDegrees(latitudeText);
-    if (!CellCoordinates.isValid(longitude, latitude)) {
-      throw new InvalidRowException(
-          "the point (%s, %s) %s"
-              .formatted(
-                  InvalidRowException.quoteText(longitudeText),
-                  InvalidRowException.quoteText(latitudeText),
-                  CellCoordinates.RANGE_RULE));
-    }
-    return longitudes.add(longitude) && latitudes.add(latitude);
-  }
-
-  /** Returns NaN for anything but a number. No coordinate has a thousands separator. */
-  private static double parseDegrees(String text) {
-    try {
-      return new BigDecimal(text.strip().replace(',', '.')).doubleValue();
-    } catch (NumberFormatException _) {
-      return Double.NaN;
+  private void validateNames(List<String> names) {
+    for (String name : names) {
+      boolean isAdded = SnapOutput.NAMES.contains(name);
+      int maxCount = isAdded && replacedNames.isEmpty() ? 0 : 1;
+      if ((isAdded || outputFormat == TableFormat.PARQUET)
+          && Collections.frequency(names, name) > maxCount) {
+        throw createError(
+            "%s: %s; rename the column"
+                .formatted(
+                    fileName,
+                    (isAdded
+                            ? "snap adds the column %s, which the table already has"
+                            : "two columns have the name %s, which Parquet does not allow")
+                        .formatted(quoteText(name))));
+      }
     }
   }
 
   /**
    * Returns a file with the input's columns and the two new ones, in which an empty text is null.
+   * Adds to {@link #notes}.
    */
   public byte[] encodeFile(
-      TableFormat format,
-      List<String> vertices,
-      boolean hasTextIds,
-      List<String> snapDistances,
-      boolean verbatim) {
-    List<Column> all = new ArrayList<>(columns);
-    all.add(new Column(VERTEX, vertices));
-    all.add(new Column(SNAP_DISTANCE, snapDistances));
-    if (format != TableFormat.PARQUET) {
-      StringBuilder text = new StringBuilder();
-      for (int row = -1; row < vertices.size(); row++) {
-        for (Column column : all) {
-          String value = row < 0 ? column.name : column.values.get(row);
-          text.append(value.isEmpty() ? "" : CsvText.encodeField(value, verbatim)).append(',');
-        }
-        text.setCharAt(text.length() - 1, '\n');
-      }
-      return text.toString().getBytes(StandardCharsets.UTF_8);
+      List<String> vertices, boolean hasTextIds, List<String> snapDistances, boolean verbatim) {
+    List<TextColumn> all = new ArrayList<>(columns);
+    all.add(new TextColumn(SnapOutput.VERTEX, vertices, null));
+    all.add(new TextColumn(SnapOutput.SNAP_DISTANCE, snapDistances, null));
+    if (outputFormat != TableFormat.PARQUET) {
+      return encodeCsv(all, vertices, verbatim);
     }
     List<ParquetColumn> types =
-        new ArrayList<>(columns.stream().map(PointTable::selectType).toList());
-    types.add(ParquetColumn.forIds(VERTEX, hasTextIds, true));
-    types.add(ParquetColumn.forWeights(SNAP_DISTANCE, WeightFormat.FLOAT64, 0, true));
-    ParquetRowWriter rows = new ParquetRowWriter(types);
-    for (int row = 0; row < vertices.size(); row++) {
-      for (int index = 0; index < all.size(); index++) {
-        addValue(rows, row, all.get(index).values.get(row), types.get(index).type());
+        new ArrayList<>(columns.stream().map(TextColumn::selectType).toList());
+    types.add(ParquetColumn.forIds(SnapOutput.VERTEX, hasTextIds, true));
+    types.add(ParquetColumn.forWeights(SnapOutput.SNAP_DISTANCE, WeightFormat.FLOAT64, 0, true));
+    ParquetAppender.RowEncoder encoder =
+        (start, end) -> {
+          ParquetRowWriter rows = new ParquetRowWriter(types);
+          for (int row = start; row < end; row++) {
+            for (int index = 0; index < all.size(); index++) {
+              all.get(index).writeValue(rows, row, row - start, types.get(index).type());
+            }
+            rows.endRow();
+          }
+          return rows.finishFile();
+        };
+    return parquetFile == null
+        ? encoder.encodeRows(0, vertices.size())
+        : ParquetAppender.appendColumns(parquetFile.bytes(), replacedNames, types, encoder);
+  }
+
+  private byte[] encodeCsv(List<TextColumn> all, List<String> vertices, boolean verbatim) {
+    for (String id : vertices) {
+      if (verbatim && SnapOutput.isEscaped(id)) {
+        throw createError(
+            "a list would read the vertex %s as the escaped form of another id; omit --verbatim-ids, or write Parquet"
+                .formatted(quoteText(id)));
       }
-      rows.endRow();
     }
-    return rows.finishFile();
-  }
-
-  /** A code with a leading zero stays text. */
-  private static ParquetColumn selectType(Column column) {
-    boolean hasIntegers = column.values.stream().allMatch(INTEGER.asMatchPredicate());
-    return !hasIntegers && column.values.stream().allMatch(NUMBER.asMatchPredicate())
-        ? ParquetColumn.forWeights(column.name, WeightFormat.FLOAT64, 0, true)
-        : ParquetColumn.forIds(column.name, !hasIntegers, true);
-  }
-
-  private static void addValue(RowWriter rows, int row, String value, ParquetColumn.Type type) {
-    if (value.isEmpty()) {
-      rows.addEmpty();
-    } else if (type == ParquetColumn.Type.TEXT) {
-      byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
-      rows.addVertexName(row, bytes, 0, bytes.length);
-    } else if (type == ParquetColumn.Type.INTEGER) {
-      rows.addId(Long.parseLong(value));
-    } else {
-      rows.addWeight(Double.doubleToRawLongBits(Double.parseDouble(value)));
+    all.stream()
+        .flatMap(column -> Stream.concat(Stream.of(column.name()), column.values().stream()))
+        .filter(value -> !verbatim && CsvText.needsApostrophe(value))
+        .findFirst()
+        .ifPresent(value -> notes.add(CsvIdNote.ESCAPED.describeExample(value)));
+    StringBuilder text = new StringBuilder();
+    for (int row = -1; row < vertices.size(); row++) {
+      for (TextColumn column : all) {
+        String value = row < 0 ? column.name() : column.values().get(row);
+        String field = value.isEmpty() ? "" : CsvText.encodeField(value, verbatim);
+        // Without quotes, a first field such as #12 would start a comment.
+        text.append(column == all.getFirst() && Lines.isComment(field) ? '"' + field + '"' : field)
+            .append(',');
+      }
+      text.setCharAt(text.length() - 1, '\n');
     }
+    return text.toString().getBytes(StandardCharsets.UTF_8);
   }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Fills the roles that {@code --columns} leaves open in one table. A role goes to the column with
@@ -46,11 +47,12 @@ final class RoleSelection {
 
   TableRoles completeRoles() {
     if (!option.isOrdered()) {
-      refuseCompetingEndpoints();
+      refuseCompetingColumns();
       List.of(SOURCE, TARGET, WEIGHT, EDGE_ID).forEach(this::selectBaseColumn);
       kind.defaultRoles().forEach(role -> selectSynonym(role, findSynonyms(role)));
     }
     kind.listKeyRoles().forEach(this::requireColumn);
+    refuseOwnKey();
     if (kind.equals(TableKind.EDGES)) {
       if (!resolver.isWeightOptional() && !header.isEmpty()) {
         requireColumn(WEIGHT);
@@ -82,8 +84,8 @@ final class RoleSelection {
         && !isOwnName(role, name)
         && ExportHeader.listNames(true, null).contains(name)) {
       throw new InvalidRowException(
-          "the column %s was the %s in the input of the base snapshot, but is the %s in its export; state each role with --columns ROLE=NAME"
-              .formatted(quoteText(name), role.getName(), name));
+          "the column %s was the %s in the input of the base snapshot, but is the %s in its export; state each role with %s ROLE=NAME"
+              .formatted(quoteText(name), role.getName(), name, option.getName()));
     }
   }
 
@@ -96,8 +98,8 @@ final class RoleSelection {
     }
     if (!base.recorded()) {
       throw new InvalidRowException(
-          "the base snapshot does not record all columns of its input; if %s is its %s, pass --columns %2$s=NAME"
-              .formatted(quoteText(name), role.getName()));
+          "the base snapshot does not record all columns of its input; if %s is its %s, pass %3$s %2$s=NAME"
+              .formatted(quoteText(name), role.getName(), option.getName()));
     }
     List<String> baseNames = base.listNames(WEIGHT);
     if (role == WEIGHT
@@ -168,12 +170,11 @@ final class RoleSelection {
                     && !isSettled.test(name));
     if (!undecided.isEmpty()) {
       throw new InvalidRowException(
-          "the column(s) %s may hold the weight from target to source, but not by name that of %s; select the matching weight with --columns weight=NAME, pair one with reverse_weight=NAME, or ignore them with reverse_weight=-"
+          "the column(s) %s may hold the weight from target to source, but not by name that of %s; select the matching weight with %s weight=NAME, pair one with reverse_weight=NAME, or ignore them with reverse_weight=-"
               .formatted(
                   ColumnNames.quoteNames(header, undecided),
-                  weightName.isEmpty()
-                      ? "a weight column"
-                      : "the weight " + quoteText(weightName)));
+                  weightName.isEmpty() ? "a weight column" : "the weight " + quoteText(weightName),
+                  option.getName()));
     }
   }
 
@@ -189,8 +190,11 @@ final class RoleSelection {
     }
   }
 
-  /** Throws if the columns source and target, as an export has them, compete with the base's. */
-  private void refuseCompetingEndpoints() {
+  /**
+   * Throws if a column with the base's name competes with the columns source and target, as an
+   * export has them, or with a weight column that may hold the new values.
+   */
+  private void refuseCompetingColumns() {
     if (header.containsAll(List.of(SOURCE.getName(), TARGET.getName()))) {
       for (ColumnRole role : List.of(SOURCE, TARGET)) {
         requireSingleCandidate(
@@ -199,6 +203,56 @@ final class RoleSelection {
                 role, name -> name.equals(role.getName()) || base.hasName(role, name)));
       }
     }
+    for (ColumnRole role : List.of(WEIGHT, REVERSE_WEIGHT)) {
+      List<Integer> known =
+          findUsableColumns(role, name -> base.hasName(role, name) || isOwnName(role, name));
+      List<Integer> others =
+          findUsableColumns(
+              role,
+              name -> {
+                String bareName = ColumnNames.stripUpdateMarker(name);
+                return !base.hasName(role, name)
+                    && (isOwnName(role, bareName) || base.hasName(role, bareName));
+              });
+      // The names of an export have their own error.
+      if (!others.isEmpty()
+          && known.stream()
+              .map(header::get)
+              .anyMatch(
+                  name ->
+                      isOwnName(role, name)
+                          || !ExportHeader.listNames(true, null).contains(name))) {
+        requireSingleCandidate(
+            role, Stream.concat(known.stream(), others.stream()).distinct().sorted().toList());
+      }
+    }
+  }
+
+  /** In a table of changes, a column id may number the changes, while another names their edges. */
+  private void refuseOwnKey() {
+    if (kind == TableKind.EDGES
+        || listedRoles.contains(EDGE_ID)
+        || !ColumnNames.matchesName(ColumnNames.OWN_KEY, findName(EDGE_ID))) {
+      return;
+    }
+    requireSingleCandidate(
+        EDGE_ID,
+        IntStream.range(0, header.size())
+            .filter(
+                index ->
+                    roles.get(index) == EDGE_ID
+                        || (roles.get(index) == IGNORED && mayHoldEdgeIds(index)))
+            .boxed()
+            .toList());
+  }
+
+  private boolean mayHoldEdgeIds(int index) {
+    String name = header.get(index);
+    return (ColumnNames.matchesName(ColumnNames.POSSIBLE_EDGE_ID, name)
+            || ColumnNames.ID_SUFFIX.matcher(name).matches())
+        && List.of(EDGE_ID, IGNORED).contains(ColumnNames.findRole(name))
+        && !base.hasOtherUse(EDGE_ID, name)
+        && resolver.mayFitRole(table, index, EDGE_ID);
   }
 
   private void refuseRolesThatTheBaseDisabled() {
@@ -221,8 +275,12 @@ final class RoleSelection {
         new StringBuilder(
             ColumnOption.describeHeader(header) + " has no " + role.getName() + " column");
     if (!refused.isEmpty()) {
+      boolean areAttributes =
+          refused.stream().map(header::get).allMatch(resolver.getValues().attributes()::hasName);
       message.append(
-          ", because the load of the base snapshot did not use %s as one"
+          (areAttributes
+                  ? ", because %s is an attribute"
+                  : ", because the load of the base snapshot did not use %s as one")
               .formatted(ColumnNames.quoteNames(header, refused)));
     }
     if (!baseNames.isEmpty()) {
@@ -233,11 +291,12 @@ final class RoleSelection {
     message.append(
         switch (role) {
           case WEIGHT ->
-              "; name it with --columns weight=NAME"
+              "; name it with %s weight=NAME".formatted(option.getName())
                   + (kind.hasRole(SOURCE) ? ", or " + ColumnResolver.UNIT_WEIGHT_HINT : "");
           case EDGE_ID ->
-              "; name it with --columns edge_id=NAME. 'deltaspan snapshot export' lists the ids of a snapshot's edges";
-          default -> ColumnOption.NAME_HINT;
+              "; name it with %s edge_id=NAME. 'deltaspan snapshot export' lists the ids of a snapshot's edges"
+                  .formatted(option.getName());
+          default -> "; " + option.describeNaming();
         });
     throw new InvalidRowException(message.toString());
   }
@@ -261,20 +320,18 @@ final class RoleSelection {
   private void requireSingleCandidate(ColumnRole role, List<Integer> candidates) {
     if (candidates.size() > 1) {
       throw new InvalidRowException(
-          "each of the columns %s could be the %s; choose one with --columns %2$s=NAME%s"
-              .formatted(
-                  ColumnNames.quoteNames(header, candidates),
-                  role.getName(),
-                  kind.defaultRoles().contains(role)
-                      ? ""
-                      : ", or none with " + role.getName() + "=-"));
+          option.describeCandidates(header, candidates, role.getName(), role.getName() + "=NAME")
+              + (kind.defaultRoles().contains(role)
+                  ? ""
+                  : ", or none with " + role.getName() + "=-"));
     }
   }
 
   private InvalidRowException createUnitError(ColumnRole role, String baseName) {
     return new InvalidRowException(
-        "the %s column is %s, but that of the base snapshot was %s; convert it to that unit and name or, if the unit is the same, pass --columns %1$s=NAME"
-            .formatted(role.getName(), quoteText(findName(role)), quoteText(baseName)));
+        "the %s column is %s, but that of the base snapshot was %s; convert it to that unit and name or, if the unit is the same, pass %4$s %1$s=NAME"
+            .formatted(
+                role.getName(), quoteText(findName(role)), quoteText(baseName), option.getName()));
   }
 
   private static boolean isOwnName(ColumnRole role, String name) {

@@ -49,14 +49,18 @@ final class RowNames {
     if (option.getRowNames().isPresent()) {
       return option.getRowNames().get();
     }
+    boolean isList = columns.getKind() == TableKind.VERTEX_IDS;
     if (hidesEmptyLastField(table)) {
       throw new InvalidRowException(
-          "each row may start with its name and end with an empty field, as R writes it; write the table with write.csv, or pass --columns row_names=false if the header names the first field");
+          "each row may start with its name and end with an empty field, as R writes it; write the table with write.csv"
+              + (isList
+                  ? ""
+                  : ", or pass %s row_names=false if the header names the first field"
+                      .formatted(option.getName())));
     }
-    boolean isList = columns.getKind().equals(TableKind.VERTEX_IDS);
     Finding finding =
         arePossible(table) && (table.getHeader().size() > 1 || !table.listFirstValues(1).isEmpty())
-            ? inspectTable(table, isList ? List.of() : guessRoles(table, columns))
+            ? inspectTable(table, isList ? List.of() : guessRoles(table, columns), columns)
             : Finding.ABSENT;
     // A list has no option for row names, so only the numbers 1, 2, 3 are taken for them.
     if (finding == Finding.AMBIGUOUS
@@ -69,7 +73,8 @@ final class RowNames {
                   nameCount + 1,
                   isList
                       ? "write a name for every field in the header"
-                      : "pass --columns row_names=true if each row starts with its name, as R writes it, or else row_names=false"));
+                      : "pass %s row_names=true if each row starts with its name, as R writes it, or else row_names=false"
+                          .formatted(option.getName())));
     }
     return finding == Finding.PRESENT;
   }
@@ -84,7 +89,8 @@ final class RowNames {
   }
 
   /** {@code roles} are those of the names in the header, where they are known. */
-  private static Finding inspectTable(TextTable table, List<ColumnRole> roles) {
+  private static Finding inspectTable(
+      TextTable table, List<ColumnRole> roles, ColumnResolver columns) {
 
     List<HeadRecord> rows = table.getFirstRows();
     boolean quoted = rows.stream().allMatch(row -> row.line().startsWithQuote());
@@ -95,7 +101,9 @@ final class RowNames {
     }
     // With row names the last column would be empty, and each role one field further right.
     boolean needsLastColumn =
-        !roles.isEmpty() && TableKind.EDGES.defaultRoles().contains(roles.getLast());
+        !roles.isEmpty()
+            && (TableKind.EDGES.defaultRoles().contains(roles.getLast())
+                || columns.getValues().attributes().hasName(table.getHeader().getLast()));
     boolean shiftsWeightToText =
         roles.contains(WEIGHT)
             && sampleShifted(table, roles, WEIGHT).stream().noneMatch(NumberParser::isNumeric);

@@ -1,8 +1,8 @@
 package io.deltaspan.tables.schema;
 
 import static io.deltaspan.tables.schema.FileLayout.UNDECLARED;
-import static io.deltaspan.tables.values.InvalidRowException.createError;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.tables.schema.FileLayout.Dialect;
 import io.deltaspan.tables.values.InvalidRowException;
 import io.deltaspan.tables.values.Lines;
@@ -21,12 +21,15 @@ import org.jspecify.annotations.Nullable;
  * parsers follow the result, and decide nothing.
  *
  * @param skipLineCount the value of {@code --skip-lines}
+ * @param isSkipShared whether that option applies to other files too, so that it spares this one if
+ *     it would skip the header
  * @param ignoresFirstThruNode whether paths may pass through the zones of a TNTP network
  * @param firstPart the layout of the load's first file, whose header a later file may lack
  */
 public record SchemaResolver(
     ColumnResolver columns,
     int skipLineCount,
+    boolean isSkipShared,
     boolean ignoresFirstThruNode,
     @Nullable FileLayout firstPart) {
   /** The bytes at the start of a file that must include its header and first row. */
@@ -48,21 +51,50 @@ public record SchemaResolver(
   private static final Pattern MATRIX_SIZE =
       Pattern.compile("\\s*([0-9]+)\\s+\\1\\s+([0-9]{1,18})\\s*");
 
-  public SchemaResolver {
-    if (skipLineCount < 0) {
-      throw createError("--skip-lines must not be negative, but is " + skipLineCount);
-    }
+  /** Creates the resolver of a file without further options. */
+  public SchemaResolver(ColumnResolver columns) {
+    this(columns, 0, false, false, null);
   }
 
   public SchemaResolver withFirstPart(FileLayout layout) {
-    return new SchemaResolver(columns, skipLineCount, ignoresFirstThruNode, layout);
+    return new SchemaResolver(columns, skipLineCount, isSkipShared, ignoresFirstThruNode, layout);
   }
 
   /**
    * Detects the layout from the first {@link #HEAD_SIZE_BYTES} bytes of a file, or all if fewer.
    */
   public FileLayout detectLayout(String fileName, byte[] bytes) {
-    FileHead head = readHead(fileName, bytes, bytes.length < HEAD_SIZE_BYTES);
+    if (isSkipShared
+        && skipLineCount > 0
+        && !columns.getOption().isOrdered()
+        && findDescribedLayout(fileName, bytes, skipLineCount).isEmpty()) {
+      Optional<FileLayout> layout = findDescribedLayout(fileName, bytes, 0);
+      if (layout.isPresent()) {
+        return layout.get().withNote(new InputNote(InputNote.Kind.KEPT_HEADER, 0, 0, ""));
+      }
+    }
+    return detectLayout(fileName, bytes, skipLineCount);
+  }
+
+  /** Returns the layout if the lines after the skipped ones state their format or their columns. */
+  private Optional<FileLayout> findDescribedLayout(
+      String fileName, byte[] bytes, int skippedLineCount) {
+    try {
+      return Optional.of(detectLayout(fileName, bytes, skippedLineCount))
+          .filter(
+              layout ->
+                  layout.declaredEdgeCount() != UNDECLARED
+                      || (layout.hasOwnHeader()
+                          && (layout.header().size() > 1
+                              || columns.recognizesNames(layout.header()))));
+    } catch (DeltaspanException _) {
+      return Optional.empty();
+    }
+  }
+
+  private FileLayout detectLayout(String fileName, byte[] bytes, int skippedLineCount) {
+    FileHead head = new FileHead(fileName, bytes, bytes.length < HEAD_SIZE_BYTES, skippedLineCount);
+    UnsupportedFormats.refuseSignature(fileName, bytes, head.getOffset(head.getSkippedLineCount()));
     if (!head.isWholeFile() && head.getContent().isEmpty()) {
       throw InvalidRowException.createError(
           fileName,
@@ -90,22 +122,25 @@ public record SchemaResolver(
         .orElseGet(() -> detectTable(head));
   }
 
-  FileHead readHead(String fileName, byte[] bytes, boolean wholeFile) {
-    FileHead head = new FileHead(fileName, bytes, wholeFile, skipLineCount);
-    UnsupportedFormats.refuseSignature(fileName, bytes, head.getOffset(head.getSkippedLineCount()));
-    return head;
-  }
-
   private FileLayout detectTable(FileHead head) {
-    TableDetector.ResolvedTable resolved = new TableDetector(head, columns).detectTable(firstPart);
+    TableDetector detector = new TableDetector(head, columns);
+    TableDetector.ResolvedTable resolved = detector.detectTable(firstPart);
     TextTable table = resolved.table();
+    FileLayout layout =
+        table.createLayout(
+            columns.getKind(), Dialect.EDGE_LIST, resolved.columns(), UNDECLARED, UNDECLARED);
+    layout =
+        ExportHeader.verifyMark(
+            layout,
+            index ->
+                table.listFirstValues(index).stream().allMatch(value -> value.matches("1(\\.0)?")));
+    if (!layout.hasOwnHeader()) {
+      layout = detector.findSkippedRow(resolved).map(layout::withNote).orElse(layout);
+    }
     boolean inheritsComma =
         firstPart != null
             && firstPart.decimalComma()
-            && head.getNotes().stream()
-                .anyMatch(note -> note.kind() == InputNote.Kind.INHERITED_HEADER);
-    FileLayout layout =
-        table.createLayout(Dialect.EDGE_LIST, resolved.columns(), UNDECLARED, UNDECLARED);
+            && layout.findNote(InputNote.Kind.INHERITED_HEADER).isPresent();
     return inheritsComma || hasDecimalComma(head, table, layout.roles())
         ? layout.withDecimalComma()
         : layout;
@@ -191,7 +226,7 @@ public record SchemaResolver(
   }
 
   /** The groups of {@code size}, a match of {@code sizeLine}, are the vertex and the edge count. */
-  private static FileLayout createSizedLayout(
+  private FileLayout createSizedLayout(
       FileHead head, Dialect dialect, List<ColumnRole> roles, HeadLine sizeLine, Matcher size) {
     if (size.group(1).length() > MAX_VERTEX_COUNT_DIGITS) {
       throw new InvalidRowException(
@@ -206,7 +241,7 @@ public record SchemaResolver(
         Long.parseLong(size.group(2)));
   }
 
-  private static FileLayout createLayout(
+  private FileLayout createLayout(
       FileHead head,
       Dialect dialect,
       List<ColumnRole> roles,
@@ -215,6 +250,10 @@ public record SchemaResolver(
       long declaredEdgeCount) {
     return new TextTable(head, Separator.WHITESPACE, List.of(), preambleLineCount)
         .createLayout(
-            dialect, new TableRoles(roles, Map.of()), declaredVertexCount, declaredEdgeCount);
+            columns.getKind(),
+            dialect,
+            new TableRoles(roles, Map.of()),
+            declaredVertexCount,
+            declaredEdgeCount);
   }
 }

@@ -13,9 +13,9 @@ public interface Table {
   /** Returns a column's value in the first row; nothing without rows or if its type is not text. */
   Optional<String> readFirstValue(int index);
 
-  /** Returns every value of a column as text, empty if null; nothing if its type has no text. */
+  /**
+   * Returns the values of a column as text, empty if null; nothing if its type has no text. Of a
+   * text file, these are the values in its head.
+   */
   Optional<List<String>> readTexts(int index);
-
-  /** Returns every value of a column of vertex ids. Throws INVALID_INPUT for a bad row. */
-  List<String> readIds(int index);
 }

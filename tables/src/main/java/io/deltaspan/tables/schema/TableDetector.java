@@ -9,6 +9,7 @@ import io.deltaspan.tables.values.NullMarkers;
 import io.deltaspan.tables.values.NumberParser;
 import io.deltaspan.tables.values.Separator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -57,6 +58,24 @@ final class TableDetector {
     return Optional.ofNullable(firstPart)
         .flatMap(this::continueTable)
         .orElseGet(() -> startWithoutKnownHeader(records));
+  }
+
+  /** Returns a note on the first line that the user skips although it fits the rows below it. */
+  Optional<InputNote> findSkippedRow(ResolvedTable resolved) {
+    List<ColumnRole> roles = resolved.columns().roles();
+    Optional<HeadRecord> firstRow = resolved.table().getFirstRows().stream().findFirst();
+    long minIntegerCount = firstRow.map(row -> countIntegerIds(row, roles)).orElse(0L);
+    return head.getSkippedLines().stream()
+        .filter(HeadLine::hasContent)
+        .map(
+            line ->
+                firstRow
+                    .map(row -> HeadRecord.split(line, row.separator()))
+                    .orElseGet(() -> HeadRecord.splitBest(line)))
+        .filter(
+            record -> fitsRoles(record, roles) && countIntegerIds(record, roles) >= minIntegerCount)
+        .map(record -> InputNote.create(InputNote.Kind.SKIPPED_ROW, record.line()))
+        .findFirst();
   }
 
   /** If the first column is ignored, lines that all start with a comment mark may be rows. */
@@ -138,7 +157,7 @@ final class TableDetector {
 
   /** Under listed roles, a record such as start,end below another is a row of text ids. */
   private boolean namesOnlyEndpoints(HeadRecord record) {
-    return kind.hasRole(ColumnRole.SOURCE)
+    return kind.hasRole(ColumnRole.TARGET)
         && record.countNumbers() == 0
         && ColumnNames.namesEndpoints(record.fields())
         && record.fields().stream().noneMatch(name -> !name.isEmpty() && NullMarkers.isNull(name))
@@ -233,7 +252,9 @@ final class TableDetector {
       HeadRecord best = HeadRecord.splitBest(title.line());
       if ((kind.isList() && roles.size() == 1 && Lines.startsWithId(title.line().text()))
           || (best.countNumbers() == best.countValues()
-              && best.countValues() >= kind.defaultRoles().size())
+              && best.countValues()
+                  >= Math.max(kind.defaultRoles().size(), kind.needsHeader() ? 2 : 1))
+          || hasCoordinates(title, resolved.table())
           || (fitsRoles(title, roles)
               && !(isText && (hasIntegerIds || title.countValues() == 1)))) {
         throw createSkipError(
@@ -245,6 +266,12 @@ final class TableDetector {
     }
     noteTitles(titles);
     return resolved;
+  }
+
+  private boolean hasCoordinates(HeadRecord record, TextTable table) {
+    return kind.hasCoordinates()
+        && Arrays.stream(columns.getValues().attributes().findColumns(table.getHeader()))
+            .allMatch(index -> NumberParser.isNumeric(record.getField(index)));
   }
 
   /** Without a first value, edge ids such as #1 would turn all rows into comments. */
@@ -290,7 +317,7 @@ final class TableDetector {
                 index -> {
                   String value = record.getField(index);
                   return switch (roles.get(index)) {
-                    case SOURCE, TARGET, VERTEX -> !value.isEmpty();
+                    case SOURCE, TARGET -> !value.isEmpty();
                     case EDGE_ID -> NumberParser.isNumeric(value);
                     case WEIGHT ->
                         NumberParser.isNumeric(value)
@@ -453,11 +480,11 @@ final class TableDetector {
             .findFirst();
   }
 
-  /** Unless the option lists the roles, only a number shows that a record is a row. */
+  /** Mostly, only a number shows that a record is a row. */
   private boolean isUnknownHeader(List<HeadRecord> records) {
     HeadRecord first = records.getFirst();
     if (!kind.isList()) {
-      return first.countNumbers() == 0 && !option.listsRoles();
+      return first.countNumbers() == 0 && !columns.mayBeTextRow(first);
     }
     // pandas writes no name above its index, and 0 above an unnamed series.
     boolean hasIndex =
@@ -483,14 +510,20 @@ final class TableDetector {
           header.line(),
           e.getMessage()
               + "; if the line is a title, pass --skip-lines "
-              + head.findNextLineIndex(header.line()));
+              + head.findNextLineIndex(header.line())
+              + (kind == TableKind.PAIRS
+                      && header.countNumbers() == 0
+                      && !option.isOrdered()
+                      && columns.hasTextIds()
+                  ? "; if it is a row, add the header source,vertex"
+                  : ""));
     }
   }
 
   private ResolvedTable startAtRow(List<HeadRecord> rows, int lineIndex) {
     HeadRecord firstRow = rows.getFirst();
     TextTable table = new TextTable(head, firstRow.separator(), List.of(), lineIndex);
-    if (kind.hasRole(ColumnRole.SOURCE)) {
+    if (kind.hasRole(ColumnRole.TARGET)) {
       UnsupportedFormats.refuseMetis(head);
       if (firstRow.countNumbers() == 0) {
         addNote(InputNote.Kind.TEXT_ROW, firstRow);
@@ -533,14 +566,15 @@ final class TableDetector {
           row.line(),
           "'0' may be an edge id or the default header of pandas; if it is the header, pass --skip-lines 1, or else add the header 'edge_id' above it");
     }
-    if (!kind.isList() && names.size() > 1 && hasRowsBelow) {
+    if (!kind.isList() && !kind.needsHeader() && names.size() > 1 && hasRowsBelow) {
       List<String> roles =
-          kind.defaultRoles().stream().limit(names.size()).map(ColumnRole::getName).toList();
+          kind.defaultRoles().stream().limit(names.size()).map(kind::getLabel).toList();
       throw head.createError(
           row.line(),
-          "%s may be a row or the default header of pandas; if it is a header, pass --skip-lines 1 or name the columns, as in --columns %s%s"
+          "%s may be a row or the default header of pandas; if it is a header, pass --skip-lines 1 or name the columns, as in %s %s%s"
               .formatted(
                   quoteText(row.line().text()),
+                  option.getName(),
                   String.join(
                       ",",
                       IntStream.range(0, roles.size())
@@ -548,8 +582,8 @@ final class TableDetector {
                           .toList()),
                   hasIndex
                       ? ""
-                      : "; if it is a row, list the roles in order, as in --columns "
-                          + String.join(",", roles)));
+                      : "; if it is a row, list the roles in order, as in %s %s"
+                          .formatted(option.getName(), String.join(",", roles))));
     }
   }
 
@@ -558,12 +592,12 @@ final class TableDetector {
       HeadRecord title, HeadRecord firstRow, List<ColumnRole> roles) {
     List<ColumnRole> named = ColumnNames.findRoles(title.fields());
     if (title.separator() == Separator.WHITESPACE
-        && roles.contains(ColumnRole.SOURCE)
+        && roles.contains(ColumnRole.TARGET)
         && ColumnNames.namesEndpoints(title.fields())
         && kind.listKeyRoles().stream()
             .anyMatch(role -> named.indexOf(role) != roles.indexOf(role))) {
       throw createSkipError(
-          title, CommentedHeaders.describeMismatch(title.line(), roles), firstRow);
+          title, CommentedHeaders.describeMismatch(title.line(), columns, roles), firstRow);
     }
   }
 

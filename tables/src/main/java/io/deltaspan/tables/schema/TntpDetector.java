@@ -43,7 +43,8 @@ record TntpDetector(FileHead head, ColumnResolver columns) {
     TableRoles roles = head.locateErrors(firstRow, () -> columns.resolveRoles(table));
     long edgeCount = linkCount.map(Tag::value).orElse(FileLayout.UNDECLARED);
     return Optional.of(
-        table.createLayout(FileLayout.Dialect.TNTP, roles, FileLayout.UNDECLARED, edgeCount));
+        table.createLayout(
+            columns.getKind(), FileLayout.Dialect.TNTP, roles, FileLayout.UNDECLARED, edgeCount));
   }
 
   /** Returns a note that the rule for zones was ignored, or throws unless the user allows that. */

@@ -67,6 +67,11 @@ public record ValueOptions(
         AttributeColumns.NONE);
   }
 
+  /** Returns the options of a table that has no weights. */
+  public static ValueOptions withoutWeights(boolean keepTotals) {
+    return parse(DEFAULT.weights, null, null, false, null, keepTotals);
+  }
+
   public ValueOptions allowAbsentArcs() {
     return new ValueOptions(
         weights,

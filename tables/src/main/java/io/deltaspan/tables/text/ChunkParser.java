@@ -6,6 +6,10 @@ import io.deltaspan.tables.schema.ValueOptions;
 import io.deltaspan.tables.values.InvalidRowException;
 import io.deltaspan.tables.values.Lines;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses one chunk of a file's rows, assuming that it starts at a record boundary.
@@ -30,6 +34,8 @@ public final class ChunkParser {
   /** Whether the file ends, without a newline, in a row with fewer fields than columns. */
   private boolean lacksFields;
 
+  private @Nullable Consumer<List<String>> fieldListener;
+
   /** Prepares to parse {@code bytes}, which lie after the layout's data offset. */
   public ChunkParser(byte[] bytes, boolean endsFile, FileLayout layout, ValueOptions options) {
     this.bytes = bytes;
@@ -43,11 +49,21 @@ public final class ChunkParser {
 
   /** Parses up to the end of the chunk or its first bad line. */
   public ParsedChunk parseChunk() {
-    FastRowScanner scanner = new FastRowScanner(bytes, layout, output);
-    int offset = scanner.scanRows(0);
+    return parseRecords(new FastRowScanner(bytes, layout, output)::scanRows);
+  }
+
+  /** Also passes all fields of each row to {@code listener}, and so requires them to be UTF-8. */
+  public ParsedChunk parseChunk(Consumer<List<String>> listener) {
+    fieldListener = listener;
+    return parseRecords(offset -> offset);
+  }
+
+  /** {@code scanner} adds the plain rows from an offset on, and returns that of the next record. */
+  private ParsedChunk parseRecords(IntUnaryOperator scanner) {
+    int offset = scanner.applyAsInt(0);
     try {
       while (offset < bytes.length) {
-        offset = scanner.scanRows(parseRecord(offset));
+        offset = scanner.applyAsInt(parseRecord(offset));
       }
 
       if (endsFile && output.getRowCount() > 0 && !Lines.isTerminator(bytes[bytes.length - 1])) {
@@ -106,17 +122,25 @@ public final class ChunkParser {
       return bytes.length;
     }
     String record = Lines.decodeText(bytes, start, end);
-    if (isMarked && !recordParser.isMarkedRow(record)) {
+    if (isMarked && !recordParser.acceptMarkedRow(record)) {
       if (recordParser.isCommentedRow(record)) {
         output.markCommentedRow();
       }
       output.skipRecord();
       return Lines.skipTerminator(bytes, lineEnd);
     }
+    if (fieldListener != null) {
+      Lines.requireUtf8(bytes, start, end, "the row");
+    }
     if (!recordParser.parseRecord(record)) {
       output.skipRecord();
-    } else if (end == bytes.length && !layout.isGraphFormat()) {
-      lacksFields = layout.separator().splitRecord(record).size() < layout.roles().size();
+    } else {
+      if (end == bytes.length && !layout.isGraphFormat()) {
+        lacksFields = layout.separator().splitRecord(record).size() < layout.roles().size();
+      }
+      if (fieldListener != null) {
+        fieldListener.accept(layout.separator().splitVerbatim(record));
+      }
     }
     for (;
         lineEnd < end;

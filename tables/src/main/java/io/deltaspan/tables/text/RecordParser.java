@@ -8,6 +8,7 @@ import io.deltaspan.tables.schema.DeclinedColumn;
 import io.deltaspan.tables.schema.ExportHeader;
 import io.deltaspan.tables.schema.FileLayout;
 import io.deltaspan.tables.schema.SchemaResolver;
+import io.deltaspan.tables.schema.SnapOutput;
 import io.deltaspan.tables.schema.TableKind;
 import io.deltaspan.tables.schema.ValueOptions;
 import io.deltaspan.tables.values.InvalidRowException;
@@ -17,15 +18,18 @@ import io.deltaspan.tables.values.NumberParser;
 import io.deltaspan.tables.values.Separator;
 import io.deltaspan.tables.values.SummaryLabels;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 
 /** Interprets one record as text. It defines what a valid row is, and explains invalid ones. */
 final class RecordParser {
   private final FileLayout layout;
   private final ParsedChunk output;
+  private final TableKind kind;
   private final boolean dimacs;
+  private final boolean isSnapped;
   private final boolean isExport;
   private final boolean marksVertexRows;
   private final boolean refusesFirstLabel;
@@ -33,9 +37,18 @@ final class RecordParser {
   /** Negative if the file has no weight column. */
   private final int weightIndex;
 
+  /** The columns of the ids or, in a table of points, of the coordinates. */
+  private final int[] keyColumns;
+
   RecordParser(FileLayout layout, ValueOptions options, ParsedChunk output) {
     this.layout = layout;
     this.output = output;
+    kind = layout.kind();
+    keyColumns =
+        kind == TableKind.POINTS
+            ? output.getAttributeColumns()
+            : kind.listKeyRoles().stream().mapToInt(layout.roles()::indexOf).toArray();
+    isSnapped = SnapOutput.findVertexRole(layout) != ColumnRole.IGNORED;
     isExport = ExportHeader.isExport(layout);
     // No export has a label in place of its edge id.
     refusesFirstLabel =
@@ -51,31 +64,46 @@ final class RecordParser {
 
   /** Returns whether a row may start with a comment mark, as part of an ignored value. */
   boolean allowsMarkedRows() {
-    return !layout.isGraphFormat() && layout.roles().getFirst() == ColumnRole.IGNORED;
+    return !layout.isGraphFormat() && layout.roles().indexOf(ColumnRole.IGNORED) == 0;
   }
 
-  /** Returns whether {@code record}, which starts with a comment mark, is a row. */
-  boolean isMarkedRow(String record) {
+  /**
+   * Returns whether {@code record}, which starts with a comment mark, is a row. Throws if it may be
+   * a row of a list, where users also disable a row with such a mark.
+   */
+  boolean acceptMarkedRow(String record) {
     if (!allowsMarkedRows()) {
       return false;
     }
     List<String> fields = layout.separator().splitLeniently(record);
-    Predicate<ColumnRole> hasNumber = role -> NumberParser.isNumeric(getField(fields, role));
-    List<ColumnRole> keyRoles =
-        layout.hasColumn(ColumnRole.SOURCE)
-            ? TableKind.EDGES.listKeyRoles()
-            : List.of(ColumnRole.EDGE_ID);
+    IntPredicate hasNumber = column -> NumberParser.isNumeric(getField(fields, column));
+    boolean hasNumericKeys = Arrays.stream(keyColumns).allMatch(hasNumber);
+    if (isSnapped && fields.size() == layout.roles().size()) {
+      return true;
+    }
+    if (kind == TableKind.VERTEX_IDS) {
+      if (hasNumericKeys && (fitsColumns(fields) || Lines.isAmbiguousComment(record))) {
+        throw new InvalidRowException(Lines.COMMENTED_ROW_CAUSE);
+      }
+      return false;
+    }
     // Among text ids, a number or a mark without a space after it tells a row from prose.
-    return (keyRoles.stream().allMatch(hasNumber) && hasWeightOrNull(fields))
-        || (fitsColumns(fields) && hasNumber.test(ColumnRole.WEIGHT))
+    return (hasNumericKeys && hasWeightOrNull(fields))
+        || (fitsColumns(fields)
+            && (kind.hasCoordinates()
+                ? Arrays.stream(output.getAttributeColumns()).allMatch(hasNumber)
+                : hasNumber.test(weightIndex)))
         || (fitsTextRow(fields)
-            && (hasNumber.test(ColumnRole.EDGE_ID) || Lines.isAmbiguousComment(record)));
+            && (hasNumber.test(layout.roles().indexOf(ColumnRole.EDGE_ID))
+                || Lines.isAmbiguousComment(record)));
   }
 
-  /** Returns whether {@code fields} have an edge's roles, and no value beyond the last column. */
+  /**
+   * Returns whether {@code fields} have a vertex and its roles, and none is beyond the last column.
+   */
   private boolean fitsColumns(List<String> fields) {
     List<ColumnRole> roles = layout.roles();
-    return layout.hasColumn(ColumnRole.SOURCE)
+    return (layout.hasColumn(ColumnRole.SOURCE) || kind == TableKind.POINTS)
         && fields.stream().skip(roles.size()).allMatch(String::isEmpty)
         && roles.stream()
             .skip(fields.size())
@@ -83,19 +111,21 @@ final class RecordParser {
                 role -> role == ColumnRole.IGNORED && layout.separator() != Separator.WHITESPACE);
   }
 
-  /** The endpoints' own names are those of a repeated, commented header. */
+  /** The names of the keys are those of a repeated, commented header. */
   private boolean fitsTextRow(List<String> fields) {
-    List<ColumnRole> endpoints = TableKind.EDGES.listKeyRoles();
     return fitsColumns(fields)
         && hasWeightOrNull(fields)
-        && endpoints.stream().noneMatch(role -> getField(fields, role).isEmpty())
-        && !endpoints.stream()
-            .allMatch(role -> getField(fields, role).equalsIgnoreCase(layout.getColumnName(role)));
+        && Arrays.stream(keyColumns).noneMatch(column -> getField(fields, column).isEmpty())
+        && !Arrays.stream(keyColumns)
+            .allMatch(
+                column ->
+                    Lines.stripCommentPrefix(getField(fields, column))
+                        .strip()
+                        .equalsIgnoreCase(layout.getColumnName(column)));
   }
 
-  /** Returns an empty string if {@code role} has no column, or {@code fields} end before it. */
-  private String getField(List<String> fields, ColumnRole role) {
-    int column = layout.roles().indexOf(role);
+  /** Returns an empty string if {@code column} is negative, or {@code fields} end before it. */
+  private static String getField(List<String> fields, int column) {
     return column >= 0 && column < fields.size() ? fields.get(column) : "";
   }
 
@@ -109,6 +139,11 @@ final class RecordParser {
   /** Returns whether {@code comment} would be a row if the ids were text. */
   boolean isCommentedRow(String comment) {
     List<String> fields = layout.separator().splitLeniently(comment);
+    if (kind == TableKind.VERTEX_IDS
+        && Lines.isAmbiguousComment(comment)
+        && !isRepeatedHeader(fields)) {
+      return true;
+    }
     if (allowsMarkedRows()) {
       return fitsTextRow(fields);
     }
@@ -119,11 +154,16 @@ final class RecordParser {
         && fields.stream().skip(1).anyMatch(field -> !field.isEmpty());
   }
 
-  /** Adds the edge in {@code record}. Returns false for an empty row or a repeated header. */
+  /** In a list of one column, a line that repeats the header may be a text id. */
+  private boolean isRepeatedHeader(List<String> fields) {
+    return (kind != TableKind.VERTEX_IDS || layout.header().size() > 1)
+        && ColumnNames.repeatsHeader(fields, layout.header());
+  }
+
+  /** Adds the row in {@code record}. Returns false for an empty row or a repeated header. */
   boolean parseRecord(String record) {
     List<String> fields = splitRecord(record);
-    if (fields.stream().allMatch(String::isEmpty)
-        || ColumnNames.repeatsHeader(fields, layout.header())) {
+    if (fields.stream().allMatch(String::isEmpty) || isRepeatedHeader(fields)) {
       return false;
     }
     if (dimacs && !fields.removeFirst().equalsIgnoreCase("a")) {
@@ -171,7 +211,8 @@ final class RecordParser {
   }
 
   private List<String> splitRecord(String record) {
-    if (!isExport) {
+    // The ids of an export, and of a list that may refer to them, keep the padding in their quotes.
+    if (!isExport && kind != TableKind.VERTEX_IDS) {
       return layout.separator().splitRecord(record);
     }
     List<String> fields = layout.separator().splitVerbatim(record);
@@ -192,7 +233,7 @@ final class RecordParser {
       if (i < fields.size()) {
         cause = fields.get(i).isEmpty() ? cause : "";
       } else if (roles.get(i) != ColumnRole.IGNORED) {
-        cause = "the " + roles.get(i).getName() + " column is missing: ";
+        cause = "the " + kind.getLabel(roles.get(i)) + " column is missing: ";
       } else if (cause == null && layout.separator() == Separator.WHITESPACE) {
         // White space cannot show which field is empty.
         cause = "";
@@ -208,7 +249,8 @@ final class RecordParser {
               + ", but found "
               + fields.size()
               + " in "
-              + InvalidRowException.quoteText(record));
+              + InvalidRowException.quoteText(record)
+              + kind.describeFieldCountRemedy());
     }
   }
 
@@ -220,7 +262,7 @@ final class RecordParser {
     }
     String field = fields.get(column);
     return role == ColumnRole.EDGE_ID || layout.isGraphFormat()
-        ? NumberParser.parseId(field, role)
+        ? NumberParser.parseId(field, role, kind)
         : output.getEndpoints().encodeId(field, role, isQuoted(record, field, column));
   }
 

@@ -2,6 +2,7 @@ package io.deltaspan.tables.values;
 
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
@@ -11,6 +12,9 @@ import java.util.regex.Pattern;
 
 /** Finds lines in bytes. A line ends with LF, CRLF or CR. */
 public final class Lines {
+  public static final String COMMENTED_ROW_CAUSE =
+      "the line may be a comment or a row that starts like one; remove the line, or quote its first field";
+
   private static final Pattern COMMENT_PREFIX =
       Pattern.compile("^(?!" + NullMarkers.SPREADSHEET_ERROR + ")(#+|%+|//|```\\w*\\s*$)");
 
@@ -72,7 +76,22 @@ public final class Lines {
     return Math.min(bytes.length, end + (crlf ? 2 : 1));
   }
 
-  /** Decodes UTF-8 without a byte order mark. Of other encodings only currency symbols matter. */
+  /** Throws unless {@code bytes[start, end)}, which {@code subject} names, is UTF-8. */
+  public static void requireUtf8(byte[] bytes, int start, int end, String subject) {
+    try {
+      var _ =
+          StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, start, end - start));
+    } catch (CharacterCodingException _) {
+      throw new InvalidRowException(
+          "%s %s is not UTF-8 text; save the file as UTF-8"
+              .formatted(subject, InvalidRowException.quoteText(decodeText(bytes, start, end))));
+    }
+  }
+
+  /**
+   * Decodes UTF-8 without a byte order mark. Of other encodings it keeps only currency symbols, so
+   * text that is stored or copied needs a check.
+   */
   public static String decodeText(byte[] bytes, int start, int end) {
     String text = new String(bytes, start, end - start, StandardCharsets.UTF_8);
     if (text.indexOf(REPLACEMENT) >= 0) {

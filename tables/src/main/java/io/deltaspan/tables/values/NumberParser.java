@@ -3,6 +3,7 @@ package io.deltaspan.tables.values;
 import static io.deltaspan.tables.values.InvalidRowException.quoteText;
 
 import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.TableKind;
 import java.math.BigDecimal;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
@@ -105,7 +106,7 @@ public final class NumberParser {
   }
 
   /** Parses an id that must be an integer. */
-  public static long parseId(String field, ColumnRole role) {
+  public static long parseId(String field, ColumnRole role, TableKind kind) {
     if (role == ColumnRole.EDGE_ID
         && !field.startsWith("-")
         && PRINTED_DOUBLE.matcher(field).matches()) {
@@ -124,16 +125,9 @@ public final class NumberParser {
       }
     }
     throw new InvalidRowException(
-        role.getName()
+        kind.getLabel(role)
             + (field.isEmpty() ? " is empty" : " " + quoteText(field) + " " + cause)
-            + describeRemedy(role));
-  }
-
-  /** Returns the end of the error for an invalid id in the column of {@code role}. */
-  public static String describeRemedy(ColumnRole role) {
-    return role == ColumnRole.EDGE_ID
-        ? "; to number the edges by row, ignore the column with --columns edge_id=-"
-        : "";
+            + kind.describeIdRemedy(role));
   }
 
   /**
@@ -179,7 +173,7 @@ public final class NumberParser {
       cause =
           decimalComma
               ? "has a decimal point, but other rows have a decimal comma"
-              : "needs a decimal comma, but the load reads decimal points; pass --decimal-separator ','";
+              : "needs a decimal comma, but the table is read with decimal points; pass --decimal-separator ','";
     }
     return quoteText(field) + " " + cause;
   }

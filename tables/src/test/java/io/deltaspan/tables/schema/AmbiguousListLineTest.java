@@ -133,7 +133,7 @@ class AmbiguousListLineTest {
     Files.writeString(Files.createDirectory(directory.resolve("vertex=17")).resolve("a"), text);
     for (String idColumn : new String[] {null, "vertex"}) {
       assertThatThrownBy(
-              () -> IdList.readFile(directory, new IdList.Options(idColumn, 0, false), () -> false))
+              () -> IdList.readFile(directory, idColumn, TableOptions.createDefault(), () -> false))
           .hasMessageFindingMatch("(the partition key|there is no column) 'vertex'");
     }
   }
@@ -145,11 +145,12 @@ class AmbiguousListLineTest {
     Files.writeString(
         Files.createDirectory(partition).resolve("a"),
         hasTextIds ? ",backup\n0,DEHAM\n" : "customer,trucks\n40,5\n");
-    assertThatThrownBy(() -> IdList.readFile(directory, IdList.Options.DEFAULT, () -> hasTextIds))
+    assertThatThrownBy(
+            () -> IdList.readFile(directory, null, TableOptions.createDefault(), () -> hasTextIds))
         .hasMessageContaining("the partition key 'depot'");
     assertThat(
             IdList.readFile(
-                    directory, new IdList.Options("backup|customer", 0, false), () -> hasTextIds)
+                    directory, "backup|customer", TableOptions.createDefault(), () -> hasTextIds)
                 .ids())
         .hasSize(1);
   }
@@ -160,7 +161,11 @@ class AmbiguousListLineTest {
     Path file = Files.createDirectory(directory.resolve(name)).resolve("a");
     for (String text : List.of("5\n", "depot\n5\n")) {
       assertThat(
-              IdList.readFile(Files.writeString(file, text), IdList.Options.DEFAULT, () -> false)
+              IdList.readFile(
+                      Files.writeString(file, text),
+                      null,
+                      TableOptions.createDefault(),
+                      () -> false)
                   .ids())
           .containsExactly("5");
     }
@@ -169,9 +174,9 @@ class AmbiguousListLineTest {
   @Test
   void refusesALabelledTotalUnlessTheOptionKeepsIt() throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), "name,node\nTotal,11\na,3\n");
-    assertThatThrownBy(() -> IdList.readFile(file, IdList.Options.DEFAULT, () -> false))
+    assertThatThrownBy(() -> IdList.readFile(file, null, TableOptions.createDefault(), () -> false))
         .hasMessageContainingAll("line 2: the row is a total", "--keep-totals");
-    assertThat(IdList.readFile(file, new IdList.Options(null, 0, true), () -> false).ids())
+    assertThat(IdList.readFile(file, null, TableOptions.create(0, true, false), () -> false).ids())
         .containsExactly("11", "3");
   }
 
@@ -181,7 +186,8 @@ class AmbiguousListLineTest {
     assertThatThrownBy(() -> readIds("warehouse\nunknown\n42\n", null, false))
         .hasMessageContainingAll("line 2: ", "--skip-lines 2");
     IdList list =
-        IdList.readFile(directory.resolve("ids"), new IdList.Options(null, 2, false), () -> false);
+        IdList.readFile(
+            directory.resolve("ids"), null, TableOptions.create(2, false, false), () -> false);
     assertThat(list.ids()).containsExactly("42");
     assertThat(list.notes()).singleElement().asString().contains("skipped 2 line(s)");
   }
@@ -209,7 +215,8 @@ class AmbiguousListLineTest {
     Path partition = Files.createDirectory(directory.resolve(name));
     Path file = Files.writeString(partition.resolve("a"), ",trucks\n0,5\n");
     for (Path path : List.of(directory, partition, file)) {
-      assertThatThrownBy(() -> IdList.readFile(path, IdList.Options.DEFAULT, () -> false))
+      assertThatThrownBy(
+              () -> IdList.readFile(path, null, TableOptions.createDefault(), () -> false))
           .hasMessageContaining("the partition key");
     }
   }
@@ -218,7 +225,7 @@ class AmbiguousListLineTest {
   void readsAListThatIsPartitionedByNames() throws IOException {
     Path part = Files.createDirectory(directory.resolve("depot=Leeds")).resolve("a");
     Files.writeString(part, ",osmid\n0,5\n");
-    assertThat(IdList.readFile(directory, IdList.Options.DEFAULT, () -> false).ids())
+    assertThat(IdList.readFile(directory, null, TableOptions.createDefault(), () -> false).ids())
         .containsExactly("5");
   }
 
@@ -244,6 +251,6 @@ class AmbiguousListLineTest {
   private List<String> readIds(String text, String idColumn, boolean hasTextIds)
       throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), text);
-    return IdList.readFile(file, new IdList.Options(idColumn, 0, false), () -> hasTextIds).ids();
+    return IdList.readFile(file, idColumn, TableOptions.createDefault(), () -> hasTextIds).ids();
   }
 }

@@ -18,7 +18,7 @@ class IdColumnTest {
   private List<String> readIds(String text, String idColumn, boolean hasTextIds)
       throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), text);
-    return IdList.readFile(file, new IdList.Options(idColumn, 0, false), () -> hasTextIds).ids();
+    return IdList.readFile(file, idColumn, TableOptions.createDefault(), () -> hasTextIds).ids();
   }
 
   @ParameterizedTest

@@ -96,9 +96,9 @@ class IdListTest {
 
   @Test
   void readsIntegerIdsThatWerePrintedAsDoubles() throws IOException {
-    Path file = Files.writeString(directory.resolve("ids"), "depot\n7.0\n1.000\n1.2E+11\n");
-    assertThat(readIds(file, () -> false)).containsExactly("7", "1.000", "1.2E+11");
-    assertThat(readIds(file, () -> true)).containsExactly("7.0", "1.000", "1.2E+11");
+    Path file = Files.writeString(directory.resolve("ids"), "depot\n7.0\n1.000\n");
+    assertThat(readIds(file, () -> false)).containsExactly("7", "1.000");
+    assertThat(readIds(file, () -> true)).containsExactly("7.0", "1.000");
   }
 
   @Test
@@ -128,8 +128,9 @@ class IdListTest {
         "vertex,node~17,5 | --id-column",
         "stop,junction~17,5 | out of 'stop', 'junction'",
         "node,note~1,7,~2,8, | the header has 2 names, but the rows have 3 fields",
-        "name,vertex~a, | line 2: the vertex id is empty",
+        "name,vertex~a, | line 2: vertex is empty",
         "vertex | contains no vertex ids",
+        "depot~7~1.2E+11 | line 3: vertex '1.2E+11' is a rounded number",
       })
   void refusesAmbiguousLists(String text, String cause) throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), text.replace('~', '\n'));
@@ -149,7 +150,7 @@ class IdListTest {
       })
   void readsTheNamedColumn(String text, String idColumn) throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), text.replace('~', '\n'));
-    assertThat(IdList.readFile(file, new IdList.Options(idColumn, 0, false), () -> false).ids())
+    assertThat(IdList.readFile(file, idColumn, TableOptions.createDefault(), () -> false).ids())
         .containsExactly("7", "8");
   }
 
@@ -159,13 +160,11 @@ class IdListTest {
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
       output.write("name,node\nNorth,7\n".getBytes(StandardCharsets.UTF_8));
     }
-    assertThat(IdList.readFile(file, IdList.Options.DEFAULT, () -> false))
+    assertThat(IdList.readFile(file, null, TableOptions.createDefault(), () -> false))
         .isEqualTo(
-            new IdList(
-                List.of("7"),
-                List.of(file + ": read the vertex ids from the column 'node'; ignored 'name'")));
+            new IdList(List.of("7"), List.of(file + ": columns: vertex='node'; ignored: 'name'")));
     assertThatThrownBy(
-            () -> IdList.readFile(file, new IdList.Options("stop", 0, false), () -> false))
+            () -> IdList.readFile(file, "stop", TableOptions.createDefault(), () -> false))
         .hasMessageContainingAll("no column 'stop'", "'name', 'node'");
   }
 
@@ -183,6 +182,6 @@ class IdListTest {
   }
 
   private static List<String> readIds(Path file, BooleanSupplier hasTextIds) {
-    return IdList.readFile(file, IdList.Options.DEFAULT, hasTextIds).ids();
+    return IdList.readFile(file, null, TableOptions.createDefault(), hasTextIds).ids();
   }
 }

@@ -157,10 +157,10 @@ class SchemaResolverTest {
   @Test
   void notesWhatItSkipsOrAssumes() {
     assertThat(detectLayout("Title/src;dst;km/1;2;950", null, false).notes())
-        .map(note -> note.format("a"))
+        .map(note -> note.format("a", TableKind.EDGES))
         .containsExactly("a: skipped 1 title line(s) above line 2, starting with 'Title'");
     assertThat(detectLayout("a,b,c/1,2,3", "source,target,weight", false).notes())
-        .map(note -> note.format("a"))
+        .map(note -> note.format("a", TableKind.EDGES))
         .containsExactly("a: skipped line 1, 'a,b,c', as the header");
     assertThatThrownBy(() -> detectLayout(",0,1,2/0,5,6,7", "-,source,target,weight", false))
         .hasMessageContainingAll("line 1: ',0,1,2' may be", "source=0,target=1,weight=2");
@@ -177,7 +177,7 @@ class SchemaResolverTest {
                 false,
                 null,
                 false));
-    return new SchemaResolver(resolver, 0, false, null)
+    return new SchemaResolver(resolver)
         .detectLayout("a", (head.replace('/', '\n') + "\n").getBytes(UTF_8));
   }
 

@@ -208,7 +208,7 @@ class EdgeListTest {
   private static String readEdges(String text, List<String> columns) {
     byte[] bytes = text.getBytes(UTF_8);
     FileLayout layout =
-        new SchemaResolver(new ColumnResolver(columns, ValueOptions.DEFAULT), 0, false, null)
+        new SchemaResolver(new ColumnResolver(columns, ValueOptions.DEFAULT))
             .detectLayout("edges.csv", bytes);
     ParsedChunk chunk =
         new ChunkParser(

@@ -76,6 +76,7 @@ class FastRowScannerTest {
       boolean isDeclined = ignoredIndex >= 0 && random.nextInt(4) == 0;
       FileLayout layout =
           new FileLayout(
+              TableKind.EDGES,
               FileLayout.Dialect.EDGE_LIST,
               separator,
               roles,
@@ -145,6 +146,7 @@ class FastRowScannerTest {
     }
     FileLayout layout =
         new FileLayout(
+            TableKind.EDGES,
             FileLayout.Dialect.EDGE_LIST,
             Separator.COMMA,
             roles,
@@ -187,7 +189,7 @@ class FastRowScannerTest {
             .collect(Collectors.joining())
             .getBytes(UTF_8);
     FileLayout layout =
-        new SchemaResolver(new ColumnResolver(null, ValueOptions.DEFAULT), 0, false, null)
+        new SchemaResolver(new ColumnResolver(null, ValueOptions.DEFAULT))
             .detectLayout("edges", bytes);
     assertThat(
             new ChunkParser(bytes, true, layout, ValueOptions.DEFAULT)

@@ -1,17 +1,19 @@
-package io.deltaspan.ingest.input;
+package io.deltaspan.tables.validation;
 
 import static io.deltaspan.tables.values.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.quoteText;
 
-import io.deltaspan.api.LoadRequest;
 import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.BaseColumns;
+import io.deltaspan.tables.schema.ColumnNames;
 import io.deltaspan.tables.schema.ColumnResolver;
 import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.ExportHeader;
 import io.deltaspan.tables.schema.FileLayout;
 import io.deltaspan.tables.schema.FileLayout.Dialect;
-import io.deltaspan.tables.schema.InputNote;
 import io.deltaspan.tables.schema.PartitionColumns;
+import io.deltaspan.tables.schema.TableKind;
+import io.deltaspan.tables.validation.ParsedTable.Part;
 import io.deltaspan.tables.values.InvalidRowException;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -26,20 +28,12 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** The columns of the files of a load. Equal on all workers. */
-final class InputColumns {
+/** The columns of the files of a table. Equal on all workers. */
+public final class InputColumns {
   /** Bounds the note, which is stored with the snapshot; PostgreSQL allows 1,600 columns. */
   private static final int MAX_LISTED_NAME_COUNT = 2000;
-
-  record Part(String name, FileLayout layout, boolean hasRows) {
-    boolean hasOwnHeader() {
-      return !layout.header().isEmpty()
-          && layout.dataOffset() > 0
-          && layout.notes().stream()
-              .noneMatch(note -> note.kind() == InputNote.Kind.INHERITED_HEADER);
-    }
-  }
 
   /** The first part with rows of each distinct set of columns. */
   private final List<Part> parts = new ArrayList<>();
@@ -49,7 +43,7 @@ final class InputColumns {
 
   private final List<String> fileNames;
 
-  InputColumns(List<Part> allParts) {
+  public InputColumns(List<Part> allParts) {
     fileNames = allParts.stream().filter(Part::hasRows).map(Part::name).toList();
     Set<List<Object>> shapes = new HashSet<>();
     for (Part part : allParts) {
@@ -60,32 +54,32 @@ final class InputColumns {
               layout.separator(),
               layout.roles(),
               layout.header(),
-              part.hasOwnHeader(),
+              part.layout().hasOwnHeader(),
               part.hasRows()))) {
         if (part.hasRows()) {
           parts.add(part);
         }
-        if (part.hasOwnHeader()) {
+        if (part.layout().hasOwnHeader()) {
           partsWithHeader.add(part);
         }
       }
     }
   }
 
-  boolean areExports() {
+  public boolean areExports() {
     return parts.stream().map(Part::layout).allMatch(ExportHeader::isExport);
   }
 
-  boolean hasLayout(Predicate<FileLayout> condition) {
+  public boolean hasLayout(Predicate<FileLayout> condition) {
     return parts.stream().map(Part::layout).anyMatch(condition);
   }
 
-  boolean hasEdgeIds() {
+  public boolean hasEdgeIds() {
     return findPart(part -> part.layout().hasEdgeIds()).isPresent();
   }
 
   /** Returns the header name of each role that has a column, or an empty string. */
-  Map<ColumnRole, String> listNames() {
+  public Map<ColumnRole, String> listNames() {
     Map<ColumnRole, String> names = new EnumMap<>(ColumnRole.class);
     parts.forEach(
         part ->
@@ -97,7 +91,7 @@ final class InputColumns {
   }
 
   /** Returns what a derivation must know to read a table like these files. */
-  BaseColumns describeBase(List<String> option) {
+  public BaseColumns describeBase(List<String> option) {
     Map<ColumnRole, List<String>> listsByRole = new EnumMap<>(ColumnRole.class);
     groupNames(FileLayout::getColumnName)
         .forEach(
@@ -107,15 +101,13 @@ final class InputColumns {
   }
 
   /** Throws if the directories of the files hold a column that decides their arcs. */
-  void validatePartitions(LoadRequest request, ColumnResolver resolver, boolean directed) {
-    if (!Boolean.TRUE.equals(request.allPartitions())) {
-      PartitionColumns partitions = new PartitionColumns(fileNames);
-      validateLayouts(layout -> partitions.refuseLostRoles(layout, resolver, directed));
-    }
+  void validatePartitions(ColumnResolver resolver) {
+    PartitionColumns partitions = new PartitionColumns(fileNames);
+    validateLayouts(layout -> partitions.refuseLostRoles(layout, resolver, resolver.isDirected()));
   }
 
   /** Calls {@code validator} for each layout of a part with rows, and locates its errors. */
-  void validateLayouts(Consumer<FileLayout> validator) {
+  public void validateLayouts(Consumer<FileLayout> validator) {
     for (Part part : parts) {
       try {
         validator.accept(part.layout());
@@ -126,16 +118,22 @@ final class InputColumns {
   }
 
   /** Throws unless the parts agree in their optional columns, their unit and their order. */
-  void validateAgreement(ColumnResolver resolver) {
+  void validateAgreement(ColumnResolver resolver, AttributeColumns attributes) {
     for (ColumnRole role : resolver.getKind().optionalRoles()) {
       Optional<Part> with = findPart(part -> part.layout().hasColumn(role));
       Optional<Part> without = findPart(part -> !part.layout().hasColumn(role));
       if (with.isPresent() && without.isPresent()) {
         throw createError(
-            "%s has a column for the %s, but %s has none; add it, or ignore it with --columns %2$s=-"
-                .formatted(with.get().name(), role.getName(), without.get().name()));
+            "%s has a column for the %s, but %s has none; add it, or ignore it with %4$s %2$s=-"
+                .formatted(
+                    with.get().name(),
+                    role.getName(),
+                    without.get().name(),
+                    resolver.getOption().getName()));
       }
     }
+    IntStream.range(0, attributes.names().size())
+        .forEach(attribute -> validateCurrency(attributes, attribute, List.of()));
     // All pairs are compared, since a name without a currency agrees with two that differ.
     Map<String, Part> partsByWeightName = new LinkedHashMap<>();
     for (Part part : parts) {
@@ -145,16 +143,41 @@ final class InputColumns {
       }
     }
     parts.stream()
-        .filter(part -> part.layout().dialect() == Dialect.EDGE_LIST && !part.hasOwnHeader())
+        .filter(
+            part -> part.layout().dialect() == Dialect.EDGE_LIST && !part.layout().hasOwnHeader())
         .forEach(this::validateOrder);
+  }
+
+  /** Throws if the headers of an attribute and its {@code earlierNames} have two currencies. */
+  public void validateCurrency(
+      AttributeColumns attributes, int attribute, List<String> earlierNames) {
+    Set<String> names = new LinkedHashSet<>(earlierNames);
+    validateLayouts(
+        layout -> {
+          String name = layout.getColumnName(attributes.findColumns(layout.header())[attribute]);
+          for (String other : names) {
+            if (ColumnNames.differInCurrency(name, other)) {
+              throw new InvalidRowException(
+                  "the column of the %s is %s, but its other values are from %s; convert it to that currency and name"
+                      .formatted(
+                          attributes.getLabel(attribute), quoteText(name), quoteText(other)));
+            }
+          }
+          names.add(name);
+        });
   }
 
   private static void validateWeightName(Part first, Part part, ColumnResolver resolver) {
     String name = getWeightName(part);
     if (!resolver.isSameWeight(getWeightName(first), name)) {
       throw createError(
-          "the weight of %s is the column '%s', but that of %s is '%s'; convert the files to one unit and one name or, if the unit is the same, pass --columns 'weight=%2$s|%4$s'"
-              .formatted(first.name(), getWeightName(first), part.name(), name));
+          "the weight of %s is the column '%s', but that of %s is '%s'; convert the files to one unit and one name or, if the unit is the same, pass %5$s 'weight=%2$s|%4$s'"
+              .formatted(
+                  first.name(),
+                  getWeightName(first),
+                  part.name(),
+                  name,
+                  resolver.getOption().getName()));
     }
   }
 
@@ -177,19 +200,31 @@ final class InputColumns {
   }
 
   /** Returns a note on the column of each role and on the ignored ones. */
-  String describeColumns(AttributeColumns attributes) {
+  String describeColumns(TableKind kind, AttributeColumns attributes) {
     Map<ColumnRole, Set<String>> namesByRole =
         groupNames((layout, index) -> describeColumn(layout, index, attributes));
     Set<String> ignored = namesByRole.remove(ColumnRole.IGNORED);
-    String used =
-        namesByRole.entrySet().stream()
-            .map(entry -> entry.getKey().getName() + "=" + joinNames(entry.getValue(), " or "))
-            .collect(Collectors.joining(", "));
+    List<String> used = new ArrayList<>();
+    namesByRole.forEach(
+        (role, names) -> used.add(kind.getLabel(role) + "=" + joinNames(names, " or ")));
+    List<String> attributeNames = new ArrayList<>();
+    for (int attribute = 0; attribute < attributes.names().size(); attribute++) {
+      Set<String> names = new LinkedHashSet<>();
+      for (Part part : parts) {
+        int column = attributes.findColumns(part.layout().header())[attribute];
+        if (column != AttributeColumns.NO_COLUMN) {
+          names.add(quoteText(part.layout().getColumnName(column)));
+        }
+      }
+      if (attributes.areCoordinates()) {
+        used.add(attributes.getLabel(attribute) + "=" + joinNames(names, " or "));
+      } else if (!names.isEmpty()) {
+        attributeNames.add(attributes.names().get(attribute));
+      }
+    }
     return "columns: "
-        + used
-        + (attributes.names().isEmpty()
-            ? ""
-            : "; attributes: " + String.join(", ", attributes.names()))
+        + String.join(", ", used)
+        + (attributeNames.isEmpty() ? "" : "; attributes: " + String.join(", ", attributeNames))
         + (ignored == null || ignored.isEmpty() ? "" : "; ignored: " + joinNames(ignored, ", "));
   }
 
@@ -204,7 +239,7 @@ final class InputColumns {
       return "";
     }
     String name = layout.getColumnName(index);
-    return name.isEmpty() ? "column " + (index + 1) : InvalidRowException.quoteText(name);
+    return name.isEmpty() ? "column " + (index + 1) : quoteText(name);
   }
 
   /** Returns, for each role, the distinct non-empty names that {@code namer} gives its columns. */

@@ -1,11 +1,14 @@
-package io.deltaspan.ingest.input;
+package io.deltaspan.tables.validation;
 
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.tables.rows.ParsedChunk;
 import io.deltaspan.tables.rows.WeightReader;
 import io.deltaspan.tables.rows.WeightReader.Notation;
+import io.deltaspan.tables.schema.AttributeColumns;
+import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.schema.TableKind;
 import io.deltaspan.tables.schema.ValueOptions;
 import io.deltaspan.tables.values.Separator;
 import java.util.List;
@@ -14,19 +17,40 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Refuses numbers whose notation, over the whole input, leaves their values open.
  *
  * @param label what messages call the numbers of {@code readers}
  */
-record NotationValidator(
-    ParsedInput input,
+public record NotationValidator(
+    ParsedTable input,
     ValueOptions options,
     String label,
     Function<ParsedChunk, List<WeightReader>> readers) {
-  NotationValidator(ParsedInput input, ValueOptions options) {
-    this(input, options, "weight", ParsedChunk::getWeightReaders);
+  public static final String DECIMAL_SEPARATOR_REMEDY =
+      "pass --decimal-separator ',' if 1.250 means 1250, or --decimal-separator '.' if it means 1.25";
+
+  /** Creates the validator of the weights of a table of {@code kind}. */
+  public NotationValidator(ParsedTable input, ValueOptions options, TableKind kind) {
+    this(input, options, kind.getLabel(ColumnRole.WEIGHT), ParsedChunk::getWeightReaders);
+  }
+
+  /** Returns the validator of each attribute. */
+  public static List<NotationValidator> listForAttributes(ParsedTable input, ValueOptions options) {
+    return IntStream.range(0, options.attributes().names().size())
+        .mapToObj(
+            attribute ->
+                new NotationValidator(
+                    input,
+                    options,
+                    options.attributes().getLabel(attribute),
+                    parsed ->
+                        parsed.getAttributeColumns()[attribute] == AttributeColumns.NO_COLUMN
+                            ? List.of()
+                            : List.of(parsed.getAttributeReaders().get(attribute))))
+        .toList();
   }
 
   /**
@@ -71,22 +95,30 @@ record NotationValidator(
     if (duration.isEmpty()) {
       return;
     }
-    Optional<String> number =
-        input.locateFirstRow(
-            (_, parsed) ->
-                parsed.getRowCount() > 0
-                        && readers.apply(parsed).stream()
-                            .anyMatch(reader -> reader.findFirstRow(Notation.DURATION).isEmpty())
-                    ? OptionalInt.of(0)
-                    : OptionalInt.empty());
+    Optional<String> number = locatePlainNumber();
     if (number.isPresent()) {
       throw createError(
-          "%s has a weight of the type duration, but %s has one without a unit; write all weight columns as durations, or all as numbers"
-              .formatted(duration.get(), number.get()));
+          "%s has %s of the type duration, but %s has one without a unit; write all %s columns as durations, or all as numbers"
+              .formatted(
+                  duration.get(),
+                  label.equals("weight") ? "a weight" : "a value of the " + label,
+                  number.get(),
+                  label));
     }
     notes.add(
         (label.equals("weight") ? "the weights" : "the values of the " + label)
             + " are durations, and were converted to seconds");
+  }
+
+  /** Names the first row whose column holds numbers without a unit. A collective call. */
+  public Optional<String> locatePlainNumber() {
+    return input.locateRow(
+        (_, parsed) ->
+            parsed.getRowCount() > 0
+                    && readers.apply(parsed).stream()
+                        .anyMatch(reader -> reader.findFirstRow(Notation.DURATION).isEmpty())
+                ? OptionalInt.of(0)
+                : OptionalInt.empty());
   }
 
   private void refuseThousandsPoints(ThousandsRule rule) {
@@ -98,33 +130,33 @@ record NotationValidator(
             .allMatch(notations -> locateNotation(rule.files(), notations).isPresent())) {
       throw createError(
           row.get()
-              + ": the %s is ambiguous, because three digits follow every point in the %s; pass"
+              + ": the %s is ambiguous, because three digits follow every point in the %s; "
                   .formatted(label, label.equals("weight") ? "weights" : "column")
-              + " --decimal-separator ',' if 1.250 means 1250, or --decimal-separator '.' if it means 1.25");
+              + DECIMAL_SEPARATOR_REMEDY);
     }
   }
 
   /** Names the first weight such as 1.250 whose own file proves no decimal point. Collective. */
-  Optional<String> locateUnprovenPoint() {
+  public Optional<String> locateUnprovenPoint() {
     long[] proofs =
         input.findMaxByFile(
             parsed -> findFirstRow(parsed, Set.of(Notation.DECIMAL)).isPresent() ? 1 : 0);
-    return input.locateFirstRow(
-        (chunk, parsed) ->
-            proofs[chunk.fileIndex()] > 0
+    return input.locateRow(
+        (partIndex, parsed) ->
+            proofs[partIndex] > 0
                 ? OptionalInt.empty()
                 : findFirstRow(parsed, Set.of(Notation.AMBIGUOUS, Notation.AMBIGUOUS_WITH_ZERO)));
   }
 
   /** Names the first row whose weight has one of {@code notations}. A collective call. */
-  Optional<String> locateNotation(Notation... notations) {
+  public Optional<String> locateNotation(Notation... notations) {
     return locateNotation(_ -> true, Set.of(notations));
   }
 
   private Optional<String> locateNotation(Predicate<FileLayout> files, Set<Notation> notations) {
-    return input.locateFirstRow(
-        (chunk, parsed) ->
-            files.test(input.getLayout(chunk))
+    return input.locateRow(
+        (partIndex, parsed) ->
+            files.test(input.getParts().get(partIndex).layout())
                 ? findFirstRow(parsed, notations)
                 : OptionalInt.empty());
   }
