@@ -10,12 +10,9 @@ so some show the cause instead of the symptom. The linked entry says what was tr
 | [`if_absent` and an equal table in other batches](bugs/if-absent-table-batches.md) | `test_accepts_an_equal_table_in_other_batches` | |
 | [Accepted, then no disk](bugs/accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [Backups of five former voters](bugs/backups-of-former-voters.md) | `ObsoleteBackupsTest.backupsOfFiveFormerVotersFormNoSecondCluster` | The second cluster, not the worker. More than two disks are rolled back |
-| [A replaced machine and a leader with an outdated DNS answer](bugs/rebooted-machine-keeps-listening.md) | `ReplacedNodeTest.keepsTheSuccessorWhileTheLeaderHasAnOutdatedDnsAnswer` | A planted answer |
 | [Backups of all voters bring back a revoked token](bugs/backups-pass-as-current.md) | `VoterLossTest.refusesARevokedTokenAfterAllLogsWereRestored` | More than two disks are rolled back |
 | [A route across a very large zero-weight region on full disks](bugs/path-on-full-disks.md) | `PathTracerTest.findsRouteInZeroWeightRegionBeyondMemoryLimitOnFullDisk` | A store without a file or further heap |
 | [Full disks without a reserve](bugs/full-disk-without-reserve.md) | `ExhaustedDiskTest.deletesWithoutAReserveOrPadding` | |
-| [A vote that moves within the last machine](bugs/two-votes-on-one-machine.md) | `VoterManagerTest.movesAVoteWithinTheLastMachineWithoutGivingItTwo` | The two votes, not the faults |
-| [A vote that moves within a zone](bugs/three-votes-in-one-zone.md) | `VoterManagerTest.movesAVoteWithinAZoneWithoutGivingItThree` | The three votes, not the fault |
 | [A silently damaged copy counts](bugs/slow-scrubber.md) | `DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` | One node's listing, without a scrubber |
 | [A stage that is longer than the time between faults](bugs/stage-longer-than-faults.md) | `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` | Planted faults |
 | [Slow near the least memory](bugs/cell-decoded-per-source.md) | `SmallHeapTest.keepsItsBatchCountNearTheLeastMemory` | The number of waves |
