@@ -142,8 +142,15 @@ public interface ControlPlane {
    */
   ClusterView confirmClusterView();
 
-  /** Starts to move the node's blobs and vote elsewhere; it becomes {@code DRAINED} when done. */
-  void drainNode(int nodeId);
+  /**
+   * Starts to move the blobs and votes of all the nodes elsewhere, or of none. Each becomes {@code
+   * DRAINED} when done.
+   */
+  void drainNodes(List<Integer> nodeIds);
+
+  default void drainNode(int nodeId) {
+    drainNodes(List.of(nodeId));
+  }
 
   /** Ends the suspension after a rebuild or a lost commit; {@code CONFLICT} if it is another. */
   void resumeCluster(String suspensionId);

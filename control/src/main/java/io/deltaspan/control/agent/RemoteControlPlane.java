@@ -289,8 +289,8 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
-  public void drainNode(int nodeId) {
-    commitOnce(new Command.StartDrain(nodeId));
+  public void drainNodes(List<Integer> nodeIds) {
+    commitOnce(new Command.StartDrains(nodeIds));
   }
 
   @Override

@@ -562,7 +562,8 @@ public final class Catalog implements ReplicatedState {
       case Command.MarkFormed _ -> nodes.markFormed();
       case Command.Resume resume -> nodes.resumeCluster(resume.suspensionId());
       case Command.RecordLostCommit record -> nodes.recordLostCommit(record.notice());
-      case Command.StartDrain drain -> nodes.startDrain(drain.nodeId());
+      case Command.StartDrain drain -> nodes.startDrains(List.of(drain.nodeId()));
+      case Command.StartDrains drains -> nodes.startDrains(drains.nodeIds());
       case Command.FinishDrain drain ->
           nodes.finishDrain(drain.nodeId(), artifacts.getPlacements());
       case Command.SubmitJob submit -> value = submitJob(submit, nowMillis);

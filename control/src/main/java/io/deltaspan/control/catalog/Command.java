@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.Resume.class, name = "resume"),
   @JsonSubTypes.Type(value = Command.RecordLostCommit.class, name = "record_lost_commit"),
   @JsonSubTypes.Type(value = Command.StartDrain.class, name = "start_drain"),
+  @JsonSubTypes.Type(value = Command.StartDrains.class, name = "start_drains"),
   @JsonSubTypes.Type(value = Command.FinishDrain.class, name = "finish_drain"),
   @JsonSubTypes.Type(value = Command.UpdateLeases.class, name = "update_leases"),
   @JsonSubTypes.Type(value = Command.SubmitJob.class, name = "submit_job"),
@@ -83,7 +84,11 @@ public sealed interface Command {
   /** Ends the suspension that follows a rebuild or a lost commit. Released entries have no id. */
   record Resume(@Nullable String suspensionId) implements Command {}
 
+  /** Written until release 0.3.0. */
   record StartDrain(int nodeId) implements Command {}
+
+  /** Drains all of the nodes, or none. */
+  record StartDrains(List<Integer> nodeIds) implements Command {}
 
   record FinishDrain(int nodeId) implements Command {}
 

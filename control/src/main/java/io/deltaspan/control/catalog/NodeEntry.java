@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.storage.StorageNode;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node in the catalog. An id belongs to one disk forever. */
@@ -91,6 +92,11 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
         registration.pid(),
         registration.dataDirectory(),
         speedPercent);
+  }
+
+  /** Returns "node 4" or "nodes [4, 5]". */
+  public static String describeIds(List<Integer> nodeIds) {
+    return nodeIds.size() == 1 ? "node " + nodeIds.getFirst() : "nodes " + nodeIds;
   }
 
   public static int countMachines(Collection<NodeEntry> nodes) {

@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.catalog.NodeEntry.Lifecycle;
 import io.deltaspan.storage.PlacementTable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -124,26 +125,33 @@ final class NodeTable {
             lostCommitNotice);
   }
 
-  void startDrain(int nodeId) {
-    NodeEntry node = nodes.get(nodeId);
-    if (node == null || node.isReplaced()) {
-      throw new DeltaspanException(ErrorCode.NOT_FOUND, "node " + nodeId + " does not exist");
-    }
-    if (!node.isActive()) {
-      return;
+  void startDrains(List<Integer> nodeIds) {
+    List<NodeEntry> activeNodes = new ArrayList<>();
+    for (int nodeId : nodeIds) {
+      NodeEntry node = nodes.get(nodeId);
+      if (node == null || node.isReplaced()) {
+        throw new DeltaspanException(ErrorCode.NOT_FOUND, "node " + nodeId + " does not exist");
+      }
+      if (node.isActive()) {
+        activeNodes.add(node);
+      }
     }
     int machineCount =
         NodeEntry.countMachines(
             nodes.values().stream()
-                .filter(other -> other.isActive() && other.id() != nodeId)
+                .filter(other -> other.isActive() && !nodeIds.contains(other.id()))
                 .toList());
-    if (machineCount < settings.countVoters()) {
+    if (!activeNodes.isEmpty() && machineCount < settings.countVoters()) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
-          "draining node %d would leave %d machines, and fault tolerance %d needs %d; add a machine first"
-              .formatted(nodeId, machineCount, settings.faultTolerance(), settings.countVoters()));
+          "draining %s would leave %d machines, and fault tolerance %d needs %d; add a machine first"
+              .formatted(
+                  NodeEntry.describeIds(nodeIds),
+                  machineCount,
+                  settings.faultTolerance(),
+                  settings.countVoters()));
     }
-    setLifecycle(node, Lifecycle.DRAINING);
+    activeNodes.forEach(node -> setLifecycle(node, Lifecycle.DRAINING));
   }
 
   /** Retires a draining node, unless {@code placements} still name it. */

@@ -253,10 +253,11 @@ final class Leader implements AutoCloseable {
   }
 
   JsonNode commitCommand(Command command, long deadlineMillis) {
-    if (command instanceof Command.RunOnce(_, Command.StartDrain drain)) {
+    if (command instanceof Command.RunOnce(_, Command.StartDrains drain)) {
       awaitReady();
-      Admission.checkDrain(drain.nodeId(), catalog.getSettings(), membership.getMembers().values());
-      disk.checkDrain(drain.nodeId());
+      Admission.checkDrain(
+          drain.nodeIds(), catalog.getSettings(), membership.getMembers().values());
+      disk.checkDrain(drain.nodeIds());
     }
     if (command instanceof Command.RunOnce(_, Command.Resume resume)) {
       return forks.resumeCluster(resume, () -> context.commitCommand(command, deadlineMillis));

@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
+import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.membership.Member;
 import io.deltaspan.control.model.JobRequest;
 import java.util.Collection;
@@ -113,22 +114,27 @@ public final class Admission {
    * for the replacement delay, or since this leader's election. The catalog checks the rest, but
    * does not know which nodes are down.
    */
-  public static void checkDrain(int nodeId, ClusterSettings settings, Collection<Member> members) {
+  public static void checkDrain(
+      List<Integer> nodeIds, ClusterSettings settings, Collection<Member> members) {
     List<Member> others =
         members.stream()
-            .filter(member -> member.getId() != nodeId && member.entry().isActive())
+            .filter(member -> !nodeIds.contains(member.getId()) && member.entry().isActive())
             .toList();
     int machineCount =
         Member.countMachines(
             others.stream()
                 .filter(member -> member.live() || (member.wasLive() && !member.overdue()))
                 .toList());
-    if (members.stream().anyMatch(member -> member.getId() == nodeId && member.isUp())
+    if (members.stream().anyMatch(member -> nodeIds.contains(member.getId()) && member.isUp())
         && machineCount < Math.min(settings.countVoters(), Member.countMachines(others))) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
-          "draining node %d would leave %d machines that are up, and fault tolerance %d needs %d; restart the machines that are down, or add a machine first"
-              .formatted(nodeId, machineCount, settings.faultTolerance(), settings.countVoters()));
+          "draining %s would leave %d machines that are up, and fault tolerance %d needs %d; restart the machines that are down, or add a machine first"
+              .formatted(
+                  NodeEntry.describeIds(nodeIds),
+                  machineCount,
+                  settings.faultTolerance(),
+                  settings.countVoters()));
     }
   }
 

@@ -6,6 +6,7 @@ import io.deltaspan.control.StageDriver;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
 import io.deltaspan.control.catalog.JobEntry;
+import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.catalog.Placements;
 import io.deltaspan.control.membership.Member;
 import io.deltaspan.control.model.CommittedStage;
@@ -235,10 +236,10 @@ public final class DiskBudget {
   }
 
   /** Refuses to drain a node that is up if the others cannot take all copies. */
-  public synchronized void checkDrain(int nodeId) {
+  public synchronized void checkDrain(List<Integer> nodeIds) {
     ClusterSettings settings = catalog.getSettings();
     List<Member> up = members.get().stream().filter(Member::isUp).toList();
-    List<Member> others = up.stream().filter(member -> member.getId() != nodeId).toList();
+    List<Member> others = up.stream().filter(member -> !nodeIds.contains(member.getId())).toList();
     long capacityBytes = computeCapacity(others, 0);
     // The catalog refuses a drain that leaves too few machines, and names that cause.
     if (others.size() < up.size()
@@ -246,9 +247,9 @@ public final class DiskBudget {
         && Member.countMachines(others) >= settings.countVoters()) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
-          "node %d cannot be drained: the data takes %s per copy, and the other machines have room for %s; %s"
+          "%s cannot be drained: the data takes %s per copy, and the other machines have room for %s; %s"
               .formatted(
-                  nodeId,
+                  NodeEntry.describeIds(nodeIds),
                   Admission.formatMebibytes(getTotals().dataBytes),
                   Admission.formatMebibytes(capacityBytes),
                   getDeletionAdvice()));

@@ -512,6 +512,20 @@ class CatalogTest {
   }
 
   @Test
+  void drainsAllNodesOfAMachineOrNone() {
+    registerNode("disk6", "machine1", "address6");
+    Command drain = new Command.StartDrains(List.of(1, 6));
+    assertFails(ErrorCode.CONFLICT, "nodes [1, 6] would leave 4 machines", () -> apply(drain));
+    assertThat(catalog.listNodes()).allMatch(NodeEntry::isActive);
+    registerNode("disk7", "machine7", "address7");
+    apply(drain);
+    assertThat(catalog.listNodes())
+        .filteredOn(node -> !node.isActive())
+        .extracting(NodeEntry::id)
+        .containsExactly(1, 6);
+  }
+
+  @Test
   void refusesADrainThatLeavesTooFewMachines() {
     assertFails(ErrorCode.CONFLICT, "add a machine", () -> apply(new Command.StartDrain(1)));
     loadSnapshot("roads", null);

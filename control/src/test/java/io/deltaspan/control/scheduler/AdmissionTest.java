@@ -53,11 +53,13 @@ class AdmissionTest {
   void refusesToDrainALiveNodeWhileTooManyOthersAreDown() {
     List<Member> members = TestMembers.createUp(1, 2, 3, 4, 5);
     members.add(TestMembers.createDown(6, true));
-    assertThatThrownBy(() -> Admission.checkDrain(1, SETTINGS, members))
+    assertThatThrownBy(() -> Admission.checkDrain(List.of(1), SETTINGS, members))
         .hasMessageContaining("would leave 4 machines that are up");
-    assertThatCode(() -> Admission.checkDrain(6, SETTINGS, members)).doesNotThrowAnyException();
+    assertThatCode(() -> Admission.checkDrain(List.of(6), SETTINGS, members))
+        .doesNotThrowAnyException();
     members.addAll(TestMembers.createUp(7));
-    assertThatCode(() -> Admission.checkDrain(1, SETTINGS, members)).doesNotThrowAnyException();
+    assertThatCode(() -> Admission.checkDrain(List.of(1), SETTINGS, members))
+        .doesNotThrowAnyException();
   }
 
   /** A new leader does not know how long the node has been down. */
@@ -65,7 +67,7 @@ class AdmissionTest {
   void refusesADrainThatNeedsANodeThatThisLeaderHasNeverSeen() {
     List<Member> members = TestMembers.createUp(1, 2, 3, 4, 5);
     members.add(TestMembers.createDown(6, false));
-    assertThatThrownBy(() -> Admission.checkDrain(1, SETTINGS, members))
+    assertThatThrownBy(() -> Admission.checkDrain(List.of(1), SETTINGS, members))
         .hasMessageContaining("would leave 4 machines that are up");
   }
 }
