@@ -34,6 +34,7 @@ class FullDiskTest {
         cluster.run("job", "show", job.jobId()).requireFailure(2, job.jobId());
       }
       cluster.run("mst", snapshot).requireFailure(3, "disk");
+      cluster.run("backup", "create", "nightly", "--no-wait").requireFailure(3, "have free disk");
       for (LocalNode node : nodes) {
         assertThat(node.getLogFile()).content().contains(node.getDataDirectory() + " is full");
         Files.delete(disks.resolveFile(node, "filler"));

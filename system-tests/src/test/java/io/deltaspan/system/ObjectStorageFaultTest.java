@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(600)
 class ObjectStorageFaultTest {
   private static final long SEED = Long.getLong("deltaspan.s3Seed", 1);
+  private static final List<S3Fault> FAULTS = List.of(S3Fault.values());
   private static final String HEADER = "edge_id,source,target,weight\n";
   private static final List<String> ROWS = List.of("0,1,2,5\n", "1,2,3,7\n", "2,3,1,4\n");
   private static final String EDGES = HEADER + String.join("", ROWS);
@@ -74,7 +75,7 @@ class ObjectStorageFaultTest {
       throws IOException {
     Random random = new Random(SEED);
     for (int targetIndex = 0; ; targetIndex++) {
-      S3Fault fault = S3Fault.values()[random.nextInt(S3Fault.values().length)];
+      S3Fault fault = FAULTS.get(random.nextInt(FAULTS.size()));
       Random faultRandom = new Random(random.nextLong());
       AtomicInteger precedingCount = new AtomicInteger(targetIndex);
       AtomicReference<S3Request> target = new AtomicReference<>();

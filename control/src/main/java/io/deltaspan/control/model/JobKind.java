@@ -22,7 +22,7 @@ public final class JobKind {
     RESULT,
     /** Only the job's summary. The job needs no free disk, and pins nothing once it has ended. */
     NONE,
-    /** Files outside the cluster, and otherwise as {@link #NONE}. */
+    /** Files outside the cluster. The job pins nothing once it has ended. */
     FILES,
     /** Only the summary of a job without a snapshot, which writes or checks a backup. */
     BACKUP,

@@ -122,6 +122,12 @@ public final class DiskBudget {
   /** Holds the space for {@code request} until {@link #releaseBytes}, or fails as {@code BUSY}. */
   public synchronized void reserveBytes(JobRequest request) {
     if (!request.kind().needsDisk()) {
+      if (request.kind().accessesFiles()) {
+        // Its tasks store their totals as small blobs, which need no headroom.
+        StagePlanner.requireWritable(
+            members.get().stream().filter(Member::isUp).toList(),
+            catalog.getSettings().countReplicas());
+      }
       return;
     }
     releaseBytes(request);

@@ -231,10 +231,8 @@ public final class StagePlanner {
     int replicaCount = catalog.getSettings().countReplicas();
     List<Member> candidates = members.stream().filter(Member::isUp).toList();
     checkMachineCount(candidates, replicaCount, ErrorCode.UNAVAILABLE, "are up");
-    if (request.kind().needsDisk()) {
-      candidates = selectWritable(candidates);
-      checkMachineCount(
-          candidates, replicaCount, ErrorCode.INSUFFICIENT_CAPACITY, "have free disk");
+    if (request.kind().needsDisk() || request.kind().accessesFiles()) {
+      candidates = requireWritable(candidates, replicaCount);
     }
     WorkerAllocation.Shortage shortage =
         WorkerAllocation.findShortage(request, candidates, replicaCount).orElse(null);
@@ -255,6 +253,13 @@ public final class StagePlanner {
 
   private List<Member> excludeFaultyNodes(List<Member> candidates) {
     return Exclusions.removeExcluded(candidates, catalog.getSettings().countReplicas());
+  }
+
+  /** Returns the members with free disk, or fails if they cannot store all copies of a blob. */
+  static List<Member> requireWritable(List<Member> members, int replicaCount) {
+    List<Member> writable = selectWritable(members);
+    checkMachineCount(writable, replicaCount, ErrorCode.INSUFFICIENT_CAPACITY, "have free disk");
+    return writable;
   }
 
   private static List<Member> selectWritable(List<Member> members) {
