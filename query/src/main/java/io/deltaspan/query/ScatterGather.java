@@ -50,6 +50,9 @@ public final class ScatterGather {
      */
     ROUTE(Duration.ofSeconds(2), Duration.ofMinutes(30)),
 
+    /** Calls many cells itself, so a duplicate is costly. Always the same replica node. */
+    PLAN(Duration.ofMinutes(5), Duration.ofMinutes(30)),
+
     /** Has no waiting client, so it is hedged only at its timeout. Always the same replica node. */
     BACKGROUND(Duration.ofMinutes(1), Duration.ofMinutes(1)),
 

@@ -43,6 +43,7 @@ import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;
 import io.deltaspan.query.routes.RouteService;
 import io.deltaspan.query.rows.ExportPlanner;
+import io.deltaspan.query.rows.RouteCutter;
 import io.deltaspan.query.rows.SnapshotExporter;
 import io.deltaspan.query.rows.SplitService;
 import io.deltaspan.query.snap.SnapQuery;
@@ -301,13 +302,15 @@ public final class NodeServer implements AutoCloseable {
             survey,
             new DecodedJobCache(config.memoryBytes()));
     metrics.observeDecodedColumns(results::getDecodedColumnCount);
+    RouteService routes = new RouteService(results, resolver, replicaNodes, resources);
     ExportPlanner planner =
         new ExportPlanner(
             results,
             resolver,
             locator,
             new SplitService(results, artifacts, replicaNodes, resources),
-            new RouteService(results, resolver, replicaNodes, resources));
+            routes,
+            new RouteCutter(results, resolver, replicaNodes, routes, resources));
     SubmissionServices services =
         new SubmissionServices(control, resolver, results, survey, inputs.imports(), artifacts);
     jobRows.complete(new JobRows(types, services, planner, resources));

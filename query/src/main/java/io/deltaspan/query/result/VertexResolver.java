@@ -3,6 +3,7 @@ package io.deltaspan.query.result;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Priority;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.DirectoryShard;
@@ -14,6 +15,7 @@ import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.ScatterGather;
 import io.deltaspan.query.UserValues;
 import io.deltaspan.query.artifact.ArtifactReader;
+import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.tables.rows.EndpointColumns;
 import io.deltaspan.transport.rpc.RpcMethod;
@@ -26,6 +28,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -61,8 +64,11 @@ public final class VertexResolver {
     }
   }
 
-  /** {@code overlayPart} is that of the snapshot's directory. */
-  private record Lookup(BlobId part, long[] values, int overlayPart) {}
+  /**
+   * @param overlayPart that of the snapshot's directory
+   * @param isBulk whether it is part of a long list, behind which a short one must not queue
+   */
+  private record Lookup(BlobId part, long[] values, int overlayPart, boolean isBulk) {}
 
   /**
    * Takes the answer for the caller's value at {@code index} from its {@code position} in a call.
@@ -111,12 +117,17 @@ public final class VertexResolver {
     this.replicaNodes = replicaNodes;
     this.artifacts = artifacts;
     cache = new LookupCache(replicaNodes, artifacts);
+    TaskExecutor.Queue bulkLookups = resources.lookupThreads().createQueue(Priority.LOW);
+    Function<Lookup, TaskExecutor.Queue> queueSelector =
+        lookup -> lookup.isBulk() ? bulkLookups : resources.lookups();
     resolving =
         replicaNodes.registerService(
-            RESOLVE, lookup -> resources.lookups().submitTask(0, () -> readAddresses(lookup)));
+            RESOLVE,
+            lookup -> queueSelector.apply(lookup).submitTask(0, () -> readAddresses(lookup)));
     nameReading =
         replicaNodes.registerService(
-            READ_NAMES, lookup -> resources.lookups().submitTask(0, () -> findNames(lookup)));
+            READ_NAMES,
+            lookup -> queueSelector.apply(lookup).submitTask(0, () -> findNames(lookup)));
     nameMeasuring =
         replicaNodes.registerService(
             RpcMethod.forJson("query.measure-names", BlobId.class, Integer.class),
@@ -435,7 +446,9 @@ public final class VertexResolver {
                 .toArray();
         BlobId part =
             new BlobId(snapshot.load().artifactId(), partOfValue.applyAsInt(batchValues[0]));
-        requests.add(new ScatterGather.Request<>(part, new Lookup(part, batchValues, overlayPart)));
+        requests.add(
+            new ScatterGather.Request<>(
+                part, new Lookup(part, batchValues, overlayPart, values.length > MAX_CALL_SIZE)));
         valueCount += batchValues.length;
       }
       ScatterGather.Workload workload =

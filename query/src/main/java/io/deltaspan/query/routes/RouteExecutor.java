@@ -8,7 +8,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -86,21 +86,30 @@ public final class RouteExecutor {
    * @param requestKey equal for the tasks of one request
    * @param dataBytes the memory that the task needs beside its tracer's
    */
-  public <T> Future<T> submitTask(
+  public <T> CompletableFuture<T> submitTask(
       Object requestKey, long dataBytes, Function<TaskMemory, T> function) {
-    FutureTask<T> task =
-        new FutureTask<>(
-            () -> {
-              TaskMemory taskMemory = new TaskMemory(dataBytes);
-              try (var _ = taskMemory.reservation) {
-                return function.apply(taskMemory);
-              }
-            });
+    CompletableFuture<T> result = new CompletableFuture<>();
+    FutureTask<?> task = new FutureTask<>(() -> runTask(dataBytes, function, result), null);
+    var _ = result.whenComplete((_, _) -> task.cancel(result.isCancelled()));
     synchronized (this) {
       tasksOfRequest.computeIfAbsent(requestKey, _ -> new ArrayDeque<>()).add(task);
     }
     threads.execute(() -> takeNextTask().run());
-    return task;
+    return result;
+  }
+
+  private <T> void runTask(
+      long dataBytes, Function<TaskMemory, T> function, CompletableFuture<T> result) {
+    try {
+      TaskMemory taskMemory = new TaskMemory(dataBytes);
+      T value;
+      try (var _ = taskMemory.reservation) {
+        value = function.apply(taskMemory);
+      }
+      result.complete(value);
+    } catch (RuntimeException | Error failure) {
+      result.completeExceptionally(failure);
+    }
   }
 
   private synchronized Runnable takeNextTask() {

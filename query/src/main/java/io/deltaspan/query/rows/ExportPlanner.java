@@ -35,14 +35,15 @@ public record ExportPlanner(
     VertexResolver resolver,
     CatalogLocator locator,
     SplitService splits,
-    RouteService routes) {
+    RouteService routes,
+    RouteCutter cutter) {
   private static final long UNKNOWN = Integer.MAX_VALUE;
 
   /** The page headers and metadata of a cell's row group in Parquet, in the unit of CSV. */
   private static final int CELL_OVERHEAD_BYTES = 1024;
 
   public PairExporter getPairExporter() {
-    return new PairExporter(results, resolver, locator, splits, routes);
+    return new PairExporter(results, resolver, locator, splits, routes, cutter);
   }
 
   ExportPlan planExport(ResultCatalog.Result result, ExportRequest listedRequest) {

@@ -7,9 +7,7 @@ import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.PairBlock;
 import io.deltaspan.common.Futures;
-import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.control.model.NodeRecord;
-import io.deltaspan.engine.route.RouteOptions;
 import io.deltaspan.engine.route.RouteTracer;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -18,26 +16,17 @@ import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;
 import io.deltaspan.query.routes.KeyGroups;
 import io.deltaspan.query.routes.ResultCells;
-import io.deltaspan.query.routes.RouteExecutor;
 import io.deltaspan.query.routes.RouteService;
 import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.TableFormat;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,14 +42,12 @@ public record PairExporter(
     VertexResolver resolver,
     CatalogLocator locator,
     SplitService splits,
-    RouteService routes) {
+    RouteService routes,
+    RouteCutter cutter) {
   /** The request of every piece repeats its block. */
   private static final int MAX_BLOCK_TARGET_COUNT = 1 << 16;
 
   private static final int MAX_BLOCK_PAIR_COUNT = 1 << 13;
-
-  /** The plan counts the edges of every route, without a response to its client. */
-  private static final int MAX_ROUTE_COUNT = 20_000_000;
 
   /** The sources that a plan lists for single cells. It is a response, or an entry of the log. */
   private static final int MAX_LISTED_SOURCE_COUNT = 1 << 20;
@@ -69,13 +56,8 @@ public record PairExporter(
   private static final int COMPARED_SOURCE_COUNT = 64;
 
   private static final int MAX_ADDRESS_COUNT = 16;
-  private static final RouteOptions EDGE_COUNTS =
-      new RouteOptions(RouteOptions.Detail.SUMS, List.of(), true);
 
-  private record CellBlock(int cell, PairBlock block) {}
-
-  /** The piece with {@code index} of the block with {@code blockIndex}. */
-  private record PieceKey(int blockIndex, int index) {}
+  record CellBlock(int cell, PairBlock block) {}
 
   /**
    * Identifies the pieces of one download, which are separate requests.
@@ -118,7 +100,7 @@ public record PairExporter(
     }
     notes.addAll(describeIds(selection, pairs == null ? targets : pairs.vertices()));
     if (selection.hasRoutes()) {
-      blocks = cutRoutes(selection, blocks);
+      blocks = cutter.cutBlocks(selection, request.withoutTargets(), blocks);
     }
     if (blocks.isEmpty()) {
       // An export without rows still has its header or schema.
@@ -343,131 +325,6 @@ public record PairExporter(
     return sourceCount == 0 ? maxPairCount : sourceCount * vertexCount;
   }
 
-  /** Counts the edges of all routes, and cuts the pieces again by their rows. */
-  private List<CellBlock> cutRoutes(PairSelection selection, List<CellBlock> blocks) {
-    long pairCount =
-        blocks.stream().mapToLong(block -> selection.countPairs(block.cell(), block.block())).sum();
-    if (selection.countSlots(pairCount) > MAX_ROUTE_COUNT) {
-      // The distances alone tell whether too many of the pairs have a route.
-      AtomicLong routeCount = new AtomicLong();
-      visitPieces(
-          selection,
-          blocks,
-          (table, _) -> routeCount.addAndGet(table.rows.length),
-          (_, count) ->
-              requireValid(
-                  count <= MAX_ROUTE_COUNT,
-                  "an export has at most %d routes; select fewer pairs, or export their --predecessors"
-                      .formatted(MAX_ROUTE_COUNT)));
-    }
-    List<LongArrayList> cuts =
-        Stream.generate(() -> LongArrayList.of(0)).limit(blocks.size()).toList();
-    visitPieces(
-        selection,
-        blocks,
-        PairExporter::cutPiece,
-        (piece, ends) -> {
-          LongArrayList blockCuts = cuts.get(piece.blockIndex());
-          long start = blockCuts.topLong();
-          ends.forEach(end -> blockCuts.add(start + end));
-        });
-    return IntStream.range(0, blocks.size())
-        .mapToObj(
-            index ->
-                new CellBlock(
-                    blocks.get(index).cell(),
-                    blocks.get(index).block().withCuts(cuts.get(index).toLongArray())))
-        .toList();
-  }
-
-  /** Runs {@code reader} on each piece, and passes the results to {@code consumer} in order. */
-  private <T> void visitPieces(
-      PairSelection selection,
-      List<CellBlock> blocks,
-      BiFunction<PairTable, RouteExecutor.TaskMemory, T> reader,
-      BiConsumer<PieceKey, T> consumer) {
-    Iterator<PieceKey> pieces =
-        IntStream.range(0, blocks.size())
-            .boxed()
-            .flatMap(
-                blockIndex ->
-                    IntStream.range(
-                            0,
-                            selection.countPieces(
-                                blocks.get(blockIndex).cell(), blocks.get(blockIndex).block()))
-                        .mapToObj(index -> new PieceKey(blockIndex, index)))
-            .iterator();
-    Object requestKey = new Object();
-    Function<PieceKey, Future<Map.Entry<PieceKey, T>>> starter =
-        piece -> {
-          CellBlock block = blocks.get(piece.blockIndex());
-          return routes
-              .getExecutor()
-              .submitTask(
-                  requestKey,
-                  selection.estimateTableBytes(countPairs(selection, block, piece.index())),
-                  memory ->
-                      Map.entry(
-                          piece, reader.apply(readPiece(selection, block, piece.index()), memory)));
-        };
-    try {
-      OrderedWindow.runTasks(
-          pieces,
-          routes.getExecutor()::countThreads,
-          starter,
-          read -> consumer.accept(read.getKey(), read.getValue()));
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
-    }
-  }
-
-  /** Returns the end of each part of {@code table}, as a number of its pairs. */
-  private static LongArrayList cutPiece(PairTable table, RouteExecutor.TaskMemory memory) {
-    long[] rowCounts = new long[table.sources.length / table.slotsPerPair];
-    Arrays.stream(table.rows)
-        .filter(slot -> !table.isReached(slot))
-        .forEach(slot -> rowCounts[slot / table.slotsPerPair]++);
-    table.traceRoutes(
-        EDGE_COUNTS,
-        memory,
-        (tree, slots) -> {
-          long[] edgeCounts = tree.computeSums(0);
-          for (int target = 0; target < slots.length; target++) {
-            rowCounts[slots[target] / table.slotsPerPair] += edgeCounts[tree.getTargetNode(target)];
-          }
-        });
-    table.selection.checkPieceRows(
-        Arrays.stream(rowCounts).max().orElse(0), memory.getCapacityBytes());
-    int maxRowCount = table.selection.getMaxRowCount();
-    LongArrayList ends = new LongArrayList();
-    long rowCount = 0;
-    for (int pair = 0; pair < rowCounts.length; pair++) {
-      if (pair > 0 && rowCount + rowCounts[pair] > maxRowCount) {
-        ends.add(pair);
-        rowCount = 0;
-      }
-      rowCount += rowCounts[pair];
-    }
-    ends.add(rowCounts.length);
-    return ends;
-  }
-
-  private static long countPairs(PairSelection selection, CellBlock block, int index) {
-    return selection.findCut(block.cell(), block.block(), index + 1)
-        - selection.findCut(block.cell(), block.block(), index);
-  }
-
-  private PairTable readPiece(PairSelection selection, CellBlock block, int index) {
-    return new PairTable(
-        routes,
-        resolver,
-        selection,
-        block.cell(),
-        block.block(),
-        selection.findCut(block.cell(), block.block(), index),
-        selection.findCut(block.cell(), block.block(), index + 1));
-  }
-
   /** Any node can assemble a piece; those that store its cells save some transfers. */
   private ExportPlan.CellPieces describeBlock(PairSelection selection, CellBlock block) {
     long[] addresses = block.block().addresses();
@@ -511,9 +368,10 @@ public record PairExporter(
   /** Starts to encode {@code split} as a whole file. */
   Future<List<byte[]>> submitSplit(ResultCatalog.Result result, ExportPiece split) {
     PairSelection selection = PairSelection.parseSplit(results, resolver, result, split);
-    CellBlock block = new CellBlock(split.cell(), Objects.requireNonNull(split.block()));
-    long rowCount = selection.countRows(countPairs(selection, block, split.index()));
-    int sizeClass = Long.numberOfLeadingZeros(selection.countPairs(block.cell(), block.block()));
+    PairBlock block = Objects.requireNonNull(split.block());
+    long rowCount =
+        selection.countRows(selection.countPiecePairs(split.cell(), block, split.index()));
+    int sizeClass = Long.numberOfLeadingZeros(selection.countPairs(split.cell(), block));
     return routes
         .getExecutor()
         .submitTask(
@@ -521,9 +379,9 @@ public record PairExporter(
             selection.estimateEncoderBytes(rowCount),
             memory -> {
               selection.checkPieceRows(rowCount, memory.getCapacityBytes());
-              return List.of(
-                  new PairEncoder(readPiece(selection, block, split.index()), memory)
-                      .encodeTable());
+              PairTable table =
+                  new PairTable(routes, resolver, selection, split.cell(), block, split.index());
+              return List.of(new PairEncoder(table, memory).encodeTable());
             });
   }
 }

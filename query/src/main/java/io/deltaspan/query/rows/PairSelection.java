@@ -179,6 +179,10 @@ record PairSelection(
         : Math.min(countPairs(cell, block), (long) index * block.piecePairCount());
   }
 
+  long countPiecePairs(int cell, PairBlock block, int index) {
+    return findCut(cell, block, index + 1) - findCut(cell, block, index);
+  }
+
   /** Returns whether a pair without a distance gets a row. */
   boolean keepsUnreached() {
     return !filters.omitsUnreached() && (listsVertices || base != null);

@@ -39,15 +39,16 @@ final class PairTable {
   /** The ascending slots that the export has. */
   final int[] rows;
 
-  /** Reads the pairs from {@code start} to {@code end}, exclusive. */
+  /** Reads the pairs of the piece with {@code pieceIndex}. */
   PairTable(
       RouteService service,
       VertexResolver resolver,
       PairSelection selection,
       int cell,
       PairBlock block,
-      long start,
-      long end) {
+      int pieceIndex) {
+    long start = selection.findCut(cell, block, pieceIndex);
+    long end = selection.findCut(cell, block, pieceIndex + 1);
     this.selection = selection;
     cells = service.openCells(selection.getResult());
     int[] blockSources = selection.listSources(block);

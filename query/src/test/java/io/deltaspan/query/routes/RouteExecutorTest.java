@@ -34,7 +34,7 @@ class RouteExecutorTest {
   void expandsTheReservationsOfConcurrentTasksInTurn() {
     RouteExecutor executor = new RouteExecutor(3, 6000);
     Phaser barrier = new Phaser(3);
-    List<Future<Long>> tasks =
+    List<CompletableFuture<Long>> tasks =
         Stream.generate(
                 () ->
                     executor.submitTask(
