@@ -8,6 +8,8 @@ const READINESS_TIMEOUT_MILLIS = 2000;
 const NO_ANSWER = `${location.host} does not answer, so this page may be out of date.`;
 const NO_LEADER = `The cluster has no leader, or ${location.host} cannot reach it, so this page may be out of date. Check that most voters run.`;
 
+let addressesStoredAtMillis = 0;
+
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
 }
@@ -27,6 +29,11 @@ export function storeNodeAddresses({ nodes }) {
   const others = nodes.filter((node) => node.state === "up" && node.machine !== ownMachine);
   const addresses = [...new Map(others.map((node) => [node.machine, node.http_address])).values()];
   sessionStorage.setItem(ADDRESSES_KEY, JSON.stringify(addresses.slice(0, MAX_ADDRESS_COUNT)));
+  addressesStoredAtMillis = Date.now();
+}
+
+export function getNodeAddressesTime() {
+  return addressesStoredAtMillis;
 }
 
 /** Returns null until a page has read the cluster's status. */
@@ -44,8 +51,11 @@ export async function describeOutage() {
   }
 }
 
-/** Posts `body` if there is one. The error of a refused request has the API's `code`. */
-export async function sendRequest(path, body, timeoutMillis = TIMEOUT_MILLIS) {
+/**
+ * Posts `body` if there is one. The error of a refused request has the API's `code`. `signal`
+ * aborts the request and its response.
+ */
+export async function sendRequest(path, body, { signal, timeoutMillis = TIMEOUT_MILLIS } = {}) {
   let response;
   try {
     response = await fetch(`/v1/${path}`, {
@@ -55,7 +65,7 @@ export async function sendRequest(path, body, timeoutMillis = TIMEOUT_MILLIS) {
         "Content-Type": "application/json",
       },
       body: JSON.stringify(body),
-      signal: AbortSignal.timeout(timeoutMillis),
+      signal: AbortSignal.any([AbortSignal.timeout(timeoutMillis), ...(signal ? [signal] : [])]),
     });
   } catch (cause) {
     throw new Error(NO_ANSWER, { cause });

@@ -73,7 +73,9 @@ function createWorkTiles({ kind, metrics }) {
       "Work imbalance",
       metrics.work_imbalance,
       MAX_WORK_IMBALANCE,
-      "busiest worker / mean",
+      metrics.superstep_count > 0
+        ? "busiest worker / mean, per superstep"
+        : "busiest worker / mean",
     ),
   ];
   if (kind === "sssp" && metrics.superstep_count > 0) {

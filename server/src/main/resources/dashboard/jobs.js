@@ -24,7 +24,11 @@ export function renderProgress(job) {
       : `, about ${formatDuration(Math.max(1, Math.round(remainingSeconds)))} left`;
   return [
     createElement("progress", { value: fraction }),
-    createElement("span", { class: "note" }, phase + timeLeft + (restart ? `; ${restart}` : "")),
+    createElement(
+      "span",
+      { class: "note phase" },
+      phase + timeLeft + (restart ? `; ${restart}` : ""),
+    ),
   ];
 }
 

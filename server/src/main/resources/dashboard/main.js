@@ -4,6 +4,7 @@ import {
   describeOutage,
   fetchJson,
   getNodeAddresses,
+  getNodeAddressesTime,
   hasToken,
   removeToken,
   storeNodeAddresses,
@@ -16,6 +17,9 @@ import { createOverviewPage } from "./overview-page.js";
 
 const MIN_REFRESH_MILLIS = 1500;
 const MAX_REFRESH_MILLIS = 5000;
+
+/** A page that does not show the nodes still refreshes the links of the banner. */
+const MAX_ADDRESS_AGE_MILLIS = 15_000;
 
 /** After this time without an answer, the page is marked as out of date. */
 const SLOW_REFRESH_MILLIS = 3000;
@@ -47,7 +51,7 @@ function renderBanner(message, ageSeconds, addresses) {
       {},
       ageSeconds === null ? "" : ` Last updated ${formatDuration(ageSeconds)} ago.`,
     ),
-    createElement("span", {}, links.length === 0 ? "" : " Other nodes:", links),
+    createElement("span", {}, links.length === 0 ? "" : " Other nodes, which were up then:", links),
   ];
 }
 
@@ -109,7 +113,7 @@ async function refreshPage(page) {
 }
 
 async function findOtherNodes() {
-  if (getNodeAddresses() === null) {
+  if (Date.now() - getNodeAddressesTime() > MAX_ADDRESS_AGE_MILLIS) {
     storeNodeAddresses(await fetchJson("cluster"));
   }
 }

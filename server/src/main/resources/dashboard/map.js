@@ -13,22 +13,36 @@ const MIN_VIEW_DEGREES = 0.02;
 const MIN_SNAP_METERS = 500;
 
 /** Returns the features of an export. Its ids stay text, since they can exceed 2^53. */
-async function fetchFeatures(job, request) {
-  const response = await sendRequest(`jobs/${job.job_id}/export`, {
-    ...request,
-    format: "geojson",
-    geometry: true,
-  });
+async function fetchFeatures(job, request, signal) {
+  const body = { ...request, format: "geojson", geometry: true };
+  const response = await sendRequest(`jobs/${job.job_id}/export`, body, { signal });
   const text = (await response.text()).replace(/([{,]"(?:source|vertex)":)(-?\d+)/g, '$1"$2"');
   return JSON.parse(text).features.filter((feature) => feature.geometry !== null);
 }
 
+/** Returns the equivalent of `degrees` from -180 to 180. */
+function wrapLongitude(degrees) {
+  return degrees - 360 * Math.round(degrees / 360);
+}
+
+/** Returns the start and the end of an edge, which the antimeridian may have cut in two. */
+function getEnds({ geometry }) {
+  const points =
+    geometry.type === "LineString" ? geometry.coordinates : geometry.coordinates.flat();
+  return [points[0], points.at(-1)];
+}
+
 /** Returns a view of the center and the degrees of latitude per row that has all of `points`. */
 function fitView(points) {
-  const [[west, east], [south, north]] = [0, 1].map((axis) => {
-    const values = points.map((point) => point[axis]).sort((left, right) => left - right);
-    return [values[0], values.at(-1)];
-  });
+  const findRange = (values) => {
+    const sorted = values.toSorted((left, right) => left - right);
+    return [sorted[0], sorted.at(-1)];
+  };
+  const [south, north] = findRange(points.map(([, y]) => y));
+  // The second range is the narrower one for points on both sides of the antimeridian.
+  const [[west, east]] = [points.map(([x]) => x), points.map(([x]) => (x + 360) % 360)]
+    .map(findRange)
+    .sort((left, right) => left[1] - left[0] - (right[1] - right[0]));
   const latitude = (south + north) / 2;
   const width = (east - west) * Math.cos((latitude * Math.PI) / 180);
   const height = Math.max(north - south, (width * ROW_COUNT) / COLUMN_COUNT, MIN_VIEW_DEGREES);
@@ -38,11 +52,18 @@ function fitView(points) {
 /** An equirectangular projection to the grid, true to scale at the view's center. */
 function createProjection({ longitude, latitude, step }) {
   const columnStep = step / Math.max(0.1, Math.cos((latitude * Math.PI) / 180));
+  const toGrid = ([x, y]) => [
+    COLUMN_COUNT / 2 + wrapLongitude(x - longitude) / columnStep,
+    ROW_COUNT / 2 - (y - latitude) / step,
+  ];
   return {
-    toGrid: ([x, y]) => [
-      COLUMN_COUNT / 2 + (x - longitude) / columnStep,
-      ROW_COUNT / 2 - (y - latitude) / step,
-    ],
+    toGrid,
+    /** Takes the shorter way around the world. */
+    toSegment: ([start, end]) => {
+      const [column, row] = toGrid(start);
+      const endColumn = column + wrapLongitude(end[0] - start[0]) / columnStep;
+      return `M${column},${row}L${endColumn},${toGrid(end)[1]}`;
+    },
     toDegrees: (column, row) => [
       longitude + (column - COLUMN_COUNT / 2) * columnStep,
       latitude - (row - ROW_COUNT / 2) * step,
@@ -56,11 +77,11 @@ async function fetchSquares(job, snapshot, view) {
   const squares = Array.from({ length: COLUMN_COUNT * ROW_COUNT }, (_, index) => {
     const [column, row] = [index % COLUMN_COUNT, Math.floor(index / COLUMN_COUNT)];
     return { column, row, point: toDegrees(column + 0.5, row + 0.5) };
-  }).filter(({ point }) => Math.abs(point[0]) <= 180 && Math.abs(point[1]) <= 90);
+  }).filter(({ point }) => Math.abs(point[0] - view.longitude) <= 180 && Math.abs(point[1]) <= 90);
   const response = await sendRequest(
     `snapshots/${encodeURIComponent(snapshot.snapshot)}/snap?snapshot_id=${snapshot.snapshot_id}`,
     {
-      longitudes: squares.map(({ point }) => point[0]),
+      longitudes: squares.map(({ point }) => wrapLongitude(point[0])),
       latitudes: squares.map(({ point }) => point[1]),
       max_snap_distance: Math.max(MIN_SNAP_METERS, view.step * METERS_PER_DEGREE),
     },
@@ -107,7 +128,10 @@ export function createMap(job, snapshot, selectPair) {
   let requestCount = 0;
 
   function draw() {
-    const { toGrid } = createProjection(view);
+    if (view === null) {
+      return;
+    }
+    const { toGrid, toSegment } = createProjection(view);
     const createTitle = (text) => createSvgElement("title", {}, text);
     const catchments = [...Map.groupBy(squares, (square) => square.source)].map(([source, own]) => {
       const d = own.map(({ column, row }) => `M${column},${row}h1v1h-1z`).join("");
@@ -125,7 +149,7 @@ export function createMap(job, snapshot, selectPair) {
         createTitle(`source ${properties.vertex}`),
       );
     });
-    const d = route.map((edge) => `M${edge.geometry.coordinates.map(toGrid).join("L")}`).join("");
+    const d = route.map(toSegment).join("");
     image.replaceChildren(
       createSvgElement("g", {}, catchments),
       createSvgElement("path", { class: "route", d }),
@@ -147,7 +171,9 @@ export function createMap(job, snapshot, selectPair) {
           "Colors show the nearest source. Click for a route; zooming centers on its end.";
       }
     } catch (error) {
-      status.textContent = error.message;
+      if (request === requestCount) {
+        status.textContent = error.message;
+      }
     }
   }
 
@@ -161,21 +187,22 @@ export function createMap(job, snapshot, selectPair) {
 
   function zoomView(factor) {
     const isInbound = job.summary.direction === "inbound";
-    const end = isInbound
-      ? route[0]?.geometry.coordinates[0]
-      : route.at(-1)?.geometry.coordinates[1];
+    const end = isInbound ? route[0]?.[0] : route.at(-1)?.[1];
     const [longitude, latitude] = end ?? [view.longitude, view.latitude];
     return { longitude, latitude, step: Math.min(180 / ROW_COUNT, view.step * factor) };
   }
 
-  async function showRoute(source, vertex) {
-    route = await fetchFeatures(job, {
-      pairs: { sources: [source], vertices: [vertex] },
-      routes: true,
-    });
-    if (view !== null) {
-      draw();
-    }
+  function clearRoute() {
+    route = [];
+    draw();
+  }
+
+  async function showRoute(source, vertex, signal) {
+    const pairs = { sources: [source], vertices: [vertex] };
+    const edges = await fetchFeatures(job, { pairs, routes: true }, signal);
+    signal.throwIfAborted();
+    route = edges.map(getEnds);
+    draw();
   }
 
   image.addEventListener("click", (event) => {
@@ -204,6 +231,7 @@ export function createMap(job, snapshot, selectPair) {
   showView(fitSources);
   return {
     element: createPanel("Map", createElement("div", {}, image, status), buttons),
+    clearRoute,
     showRoute,
   };
 }

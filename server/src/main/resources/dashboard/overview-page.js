@@ -114,7 +114,9 @@ function renderHealth(cluster, runningCount, queuedCount) {
         : "no room for repair; jobs are refused",
       getState(cluster.headroom_bytes > 0),
     ),
-    createTile("Jobs running", formatCount(runningCount), `${formatCount(queuedCount)} queued`),
+    runningCount === undefined
+      ? null
+      : createTile("Jobs running", formatCount(runningCount), `${formatCount(queuedCount)} queued`),
   ];
 }
 
@@ -135,7 +137,29 @@ export function createOverviewPage() {
     jobTable.update(jobs, filter.value);
   });
 
+  const dataPanels = [
+    createPanel("Jobs", jobTable.element, filter),
+    createPanel("Snapshots", snapshotTable.element),
+  ];
+  let identity = null;
+
   async function refresh() {
+    identity ??= await fetchJson("identity");
+    await (identity.role === "monitor" ? refreshHealth() : refreshAll());
+  }
+
+  /** A monitor may read neither jobs nor snapshots. */
+  async function refreshHealth() {
+    for (const panel of dataPanels) {
+      panel.remove();
+    }
+    const cluster = await fetchJson("cluster");
+    storeNodeAddresses(cluster);
+    health.update(cluster);
+    machines.update(cluster.nodes);
+  }
+
+  async function refreshAll() {
     const search = filter.value.trim().split(/\s+/).slice(0, 8).join(" ");
     const [cluster, queued, running, latest, snapshots] = await Promise.all(
       [
@@ -155,12 +179,7 @@ export function createOverviewPage() {
   }
 
   return {
-    elements: [
-      health.element,
-      createPanel("Machines", machines.element),
-      createPanel("Jobs", jobTable.element, filter),
-      createPanel("Snapshots", snapshotTable.element),
-    ],
+    elements: [health.element, createPanel("Machines", machines.element), ...dataPanels],
     refresh,
   };
 }

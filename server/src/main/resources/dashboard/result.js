@@ -1,42 +1,25 @@
 // The panels of a complete job that look up a route and download a table.
 
-import { fetchJson, sendRequest } from "./api.js";
+import { sendRequest } from "./api.js";
 import { createElement, createNote, createPanel, createTable } from "./dom.js";
 import { formatBytes, formatCount, formatQuantity } from "./format.js";
+import { createField, createForm } from "./forms.js";
 import { createMap } from "./map.js";
 
 const MAX_LISTED_EDGES = 1000;
 const MAX_SUGGESTED_SOURCES = 1000;
 
+/** A sign, 19 digits, and the button of the suggestions. */
+const ID_FIELD_SIZE = 26;
+
 /** A download is held in the browser's memory until it is complete. */
 const MAX_DOWNLOAD_BYTES = 500e6;
 const DOWNLOAD_TIMEOUT_MILLIS = 30 * 60_000;
 
-function createField(label, tag, attributes, ...children) {
-  return createElement("label", {}, createNote(label), createElement(tag, attributes, children));
-}
+/** No row is smaller, even with ids and distances of one digit. */
+const MIN_ROW_BYTES = { csv: 6, parquet: 1, geojson: 80 };
 
-/** Returns a form whose `run` gets its values and a function that shows content below it. */
-function createForm(id, fields, buttonLabel, run) {
-  const button = createElement("button", { type: "submit" }, buttonLabel);
-  const form = createElement("form", { id, class: "fields" }, fields, button);
-  const output = createElement("div", { class: "content scrolling", role: "status" });
-  let submissionCount = 0;
-  form.addEventListener("submit", async (event) => {
-    event.preventDefault();
-    const submission = ++submissionCount;
-    // A slow answer must not replace that of a later submission.
-    const show = (...content) =>
-      submission === submissionCount && output.replaceChildren(...content);
-    show(createNote("Waiting for the cluster…"));
-    try {
-      await run(Object.fromEntries(new FormData(form)), show);
-    } catch (error) {
-      show(createElement("p", { class: "warning" }, error.message));
-    }
-  });
-  return { form, element: createElement("div", { class: "content" }, form, output) };
-}
+const TOO_LARGE = `The table exceeds ${formatBytes(MAX_DOWNLOAD_BYTES)}; select fewer rows, or use deltaspan export.`;
 
 function renderPath(job, path, attributes) {
   const ends = [path.source, path.vertex];
@@ -44,15 +27,19 @@ function renderPath(job, path, attributes) {
   if (path.distance === undefined) {
     return [createElement("strong", {}, `There is no route from ${start} to ${end}.`)];
   }
-  const sums = attributes.map((name) => `, ${name} ${path.edges.at(-1)?.sums[name] ?? 0}`);
+  // The route's own weight and distance keep their names, as in the command line.
+  const getLabel = (name) => (/^(weight|distance)$/i.test(name) ? `${name}_sum` : name);
+  const sums = attributes.map(
+    (name) => `, ${getLabel(name)} ${path.edges.at(-1)?.sums[name] ?? 0}`,
+  );
   const columns = [
     { title: "Edge", render: (edge) => edge.edge_id },
     { title: "From", render: (edge) => edge.source },
     { title: "To", render: (edge) => edge.target },
     { title: "Weight", isNumeric: true, render: (edge) => edge.weight },
-    { title: "Distance", isNumeric: true, render: (edge) => edge.distance },
+    { title: "Distance so far", isNumeric: true, render: (edge) => edge.distance },
     ...attributes.map((name) => ({
-      title: name,
+      title: `${getLabel(name)} so far`,
       isNumeric: true,
       render: (edge) => edge.sums[name],
     })),
@@ -64,12 +51,17 @@ function renderPath(job, path, attributes) {
       {},
       `From ${start} to ${end}: distance ${path.distance}${sums.join("")}, over ${formatQuantity(path.edges.length, "edge")}`,
     ),
-    createTable(columns, path.edges.slice(0, MAX_LISTED_EDGES)),
+    createElement(
+      "div",
+      { class: "content scrolling" },
+      createTable(columns, path.edges.slice(0, MAX_LISTED_EDGES)),
+    ),
     createNote(omittedCount > 0 ? `and ${formatCount(omittedCount)} more; use deltaspan path` : ""),
   ];
 }
 
-function createLookup(job, snapshot, showRoute) {
+/** `getMap` returns null if there is no map. */
+function createLookup(job, snapshot, getMap) {
   const sources = job.summary.sources.map((each) => each.source);
   const suggestions = sources
     .slice(0, MAX_SUGGESTED_SOURCES)
@@ -78,15 +70,16 @@ function createLookup(job, snapshot, showRoute) {
     createField("Source", "input", {
       name: "source",
       list: "sources",
+      size: ID_FIELD_SIZE,
       value: sources[0],
       required: "",
     }),
     createElement("datalist", { id: "sources" }, suggestions),
-    createField("Vertex", "input", { name: "vertex", required: "" }),
+    createField("Vertex", "input", { name: "vertex", size: ID_FIELD_SIZE, required: "" }),
   ];
-  // A route's own columns have these names.
-  const attributes = snapshot.attributes.filter((name) => !/^(weight|distance)$/i.test(name));
-  return createForm("lookup", fields, "Find route", async (values, show) => {
+  const { attributes } = snapshot;
+  return createForm("lookup", fields, "Find route", async (values, show, signal) => {
+    getMap()?.clearRoute();
     const [source, vertex] = [values.source, values.vertex].map((id) =>
       snapshot.id_type === "text" ? id : id.trim(),
     );
@@ -95,11 +88,14 @@ function createLookup(job, snapshot, showRoute) {
       vertex,
       ...(attributes.length > 0 && { sum: attributes }),
     });
-    if (
-      show(...renderPath(job, await fetchJson(`jobs/${job.job_id}/path?${query}`), attributes)) !==
-      false
-    ) {
-      await showRoute(source, vertex);
+    const response = await sendRequest(`jobs/${job.job_id}/path?${query}`, undefined, { signal });
+    const content = renderPath(job, await response.json(), attributes);
+    show(...content);
+    try {
+      await getMap()?.showRoute(source, vertex, signal);
+    } catch (error) {
+      const warning = `The map cannot show this route: ${error.message}`;
+      show(createElement("p", { class: "warning" }, warning), ...content);
     }
   });
 }
@@ -114,12 +110,27 @@ async function readBlob(response, show) {
     show(createNote(`Received ${formatBytes(size)}…`));
     if (size > MAX_DOWNLOAD_BYTES) {
       await reader.cancel();
-      throw new Error(
-        `The table exceeds ${formatBytes(MAX_DOWNLOAD_BYTES)}; select fewer rows, or use deltaspan export.`,
-      );
+      throw new Error(TOO_LARGE);
     }
   }
   return new Blob(chunks);
+}
+
+/** Returns a number of rows that the export of `request` has at least. */
+function countCertainRows({ summary }, request) {
+  if (summary.sources === undefined) {
+    return summary.edge_count;
+  }
+  const selected = new Set(request.sources);
+  const sources = summary.sources.filter((each) => !request.sources || selected.has(each.source));
+  if (request.targets) {
+    return new Set(request.targets).size * (request.nearest ? 1 : sources.length);
+  }
+  const counts = request.max_distance ? [] : sources.map((each) => each.reached_count);
+  return counts.reduce(
+    (total, count) => (request.nearest ? Math.max(total, count) : total + count),
+    0,
+  );
 }
 
 function createDownload(job, snapshot) {
@@ -146,7 +157,7 @@ function createDownload(job, snapshot) {
       .filter(Boolean);
     return ids.length > 0 ? ids : undefined;
   };
-  return createForm("download", fields, "Download", async (values, show) => {
+  return createForm("download", fields, "Download", async (values, show, signal) => {
     const request = {
       sources: listIds(values.sources),
       targets: listIds(values.targets),
@@ -155,12 +166,15 @@ function createDownload(job, snapshot) {
       geometry: values.format === "geojson" || undefined,
       format: values.format,
     };
-    const response = await sendRequest(
-      `jobs/${job.job_id}/export`,
-      request,
-      DOWNLOAD_TIMEOUT_MILLIS,
-    );
+    if (countCertainRows(job, request) * MIN_ROW_BYTES[values.format] > MAX_DOWNLOAD_BYTES) {
+      throw new Error(TOO_LARGE);
+    }
+    const response = await sendRequest(`jobs/${job.job_id}/export`, request, {
+      signal,
+      timeoutMillis: DOWNLOAD_TIMEOUT_MILLIS,
+    });
     const blob = await readBlob(response, show);
+    signal.throwIfAborted();
     const link = createElement("a", {
       href: URL.createObjectURL(blob),
       download: `${job.job_id}.${values.format}`,
@@ -176,7 +190,7 @@ export function createResultPanels(job, snapshot) {
   if (job.kind !== "sssp") {
     return [download];
   }
-  const lookup = createLookup(job, snapshot, (source, vertex) => map?.showRoute(source, vertex));
+  const lookup = createLookup(job, snapshot, () => map);
   const selectPair = (source, vertex) => {
     lookup.form.elements.source.value = source;
     lookup.form.elements.vertex.value = vertex;

@@ -306,6 +306,190 @@ class DashboardTest {
         List.of("9007199254740911,9007199254740912,2", "9007199254740971,9007199254740969,4"));
   }
 
+  /** Opens the page of a search from the first of four vertices on both sides of 180°. */
+  private Job openPacificRoutes() {
+    String name =
+        cluster.loadText(
+            """
+            from,to,minutes,distance
+            -1234567890123456789,2,100.5,7
+            2,3,14.49,8
+            3,4,1,9
+            """,
+            "--undirected",
+            "--columns=weight=minutes",
+            "--attributes=distance",
+            "--vertices",
+            cluster.writeFile(
+                "id,lon,lat\n-1234567890123456789,179.998,0\n2,179.999,0\n3,-179.999,0\n4,-179.998,0\n"));
+    Job job = cluster.runJob("sssp", name, "--source=-1234567890123456789");
+    browser.driver.get(url);
+    browser.driver.get(origin + "/#/jobs/" + job.jobId());
+    browser.waitForText("Colors show the nearest source");
+    return job;
+  }
+
+  private void lookUpRoute(String vertex) {
+    browser.driver.findElement(By.cssSelector("#lookup [name=vertex]")).clear();
+    browser.typeText("#lookup [name=vertex]", vertex + "\n");
+  }
+
+  private int countDrawnEdges() {
+    return browser.readAttribute(".route", "d").split("M", -1).length - 1;
+  }
+
+  private void assertUnclipped(String selector) {
+    assertThat(
+            browser.driver.executeScript(
+                """
+                const element = document.querySelector(arguments[0]);
+                const panel = element.closest(".panel").getBoundingClientRect();
+                return element.scrollWidth <= element.clientWidth
+                  && element.getBoundingClientRect().right <= panel.right;
+                """,
+                selector))
+        .as("%s is whole", selector)
+        .isEqualTo(true);
+  }
+
+  @Test
+  void showsAWholeRouteInANarrowDarkWindow() {
+    openPacificRoutes();
+    browser.driver.executeScript(
+        """
+        document.querySelector("main").style.width = "420px";
+        document.documentElement.style.colorScheme = "dark";
+        """);
+    lookUpRoute("3");
+    browser.waitForText("distance 114.99, distance_sum 15, over 2 edges");
+    assertThat(browser.readText()).contains("Distance so far", "distance_sum so far");
+    assertUnclipped("#lookup + div strong");
+    assertUnclipped("#lookup [name=source]");
+    waitUntil("the route is drawn", () -> countDrawnEdges() == 2);
+    assertThat(
+            browser.driver.executeScript(
+                """
+                const route = document.querySelector(".route");
+                return [route.getBBox().width < 160, getComputedStyle(route).stroke];
+                """))
+        .isEqualTo(List.of(true, "rgb(227, 233, 243)"));
+  }
+
+  @Test
+  void drawsOnlyTheRouteOfTheLatestLookup() {
+    openPacificRoutes();
+    lookUpRoute("4");
+    waitUntil("the route is drawn", () -> countDrawnEdges() == 3);
+    lookUpRoute("99");
+    browser.waitForText("vertex 99");
+    assertThat(countDrawnEdges()).isZero();
+
+    holdNextExport();
+    lookUpRoute("4");
+    waitUntil("the geometry is held", this::isExportHeld);
+    lookUpRoute("2");
+    waitUntil("the route is drawn", () -> countDrawnEdges() == 1);
+    releaseExport();
+    assertThat(countDrawnEdges()).isEqualTo(1);
+
+    browser.driver.executeScript(
+        """
+        const send = window.fetch;
+        window.fetch = (path, options) =>
+          path.endsWith("/export") ? Promise.reject(new Error()) : send(path, options);
+        """);
+    lookUpRoute("3");
+    browser.waitForText("The map cannot show this route");
+    assertThat(browser.readText()).contains("distance 114.99");
+  }
+
+  /** The response arrives whole, and only after {@link #releaseExport}. */
+  private void holdNextExport() {
+    browser.driver.executeScript(
+        """
+        const send = window.fetch;
+        window.release = null;
+        window.fetch = async (path, options) => {
+          if (!path.endsWith("/export")) {
+            return send(path, options);
+          }
+          window.fetch = send;
+          const body = await (await send(path, options)).arrayBuffer();
+          await new Promise((resolve) => { window.release = resolve; });
+          return new Response(body);
+        };
+        """);
+  }
+
+  private boolean isExportHeld() {
+    return Boolean.TRUE.equals(browser.driver.executeScript("return window.release !== null"));
+  }
+
+  /** The page reads the response from memory, which takes only a few turns of its event loop. */
+  private void releaseExport() {
+    browser.driver.executeScript(
+        """
+        release();
+        for (let turn = 0; turn < 100; turn++) {
+          await new Promise((resolve) => setTimeout(resolve));
+        }
+        """);
+  }
+
+  @Test
+  void savesOnlyTheLatestDownloadAndRefusesALargeOneAtOnce() {
+    Job job = openPacificRoutes();
+    browser.driver.executeScript(
+        """
+        window.savedCount = 0;
+        HTMLAnchorElement.prototype.click = () => savedCount++;
+        """);
+    holdNextExport();
+    browser.clickElement("#download button");
+    waitUntil("the download is held", this::isExportHeld);
+    browser.clickElement("#download button");
+    browser.waitForText("Saved " + job.jobId());
+    releaseExport();
+    assertThat(browser.driver.executeScript("return savedCount")).isEqualTo(1L);
+
+    browser.driver.executeScript(
+        """
+        const { createResultPanels } = await import("/dashboard/result.js");
+        const summary = { sources: [{ source: "1", reached_count: 1e9 }] };
+        const job = { job_id: "absent", kind: "sssp", summary };
+        document.querySelector(".result").replaceChildren(...createResultPanels(job, { attributes: [] }));
+        """);
+    browser.clickElement("#download button");
+    browser.waitForText("The table exceeds 500 MB");
+  }
+
+  @Test
+  void showsAMonitorTheHealthWithoutAnError() {
+    String user = ProcessCluster.createName();
+    String token = cluster.run("token", "create", user, "--role=monitor").listLines().getFirst();
+    browser.driver.get(origin + "/#token=" + token);
+    browser.waitForText("5 of 5");
+    assertThat(browser.readText()).doesNotContain("role", "Jobs", "Snapshots");
+  }
+
+  @Test
+  void showsTheTimeLeftOfALongPhase() {
+    browser.driver.get(origin);
+    browser.driver.executeScript(
+        """
+        const { createPanel } = await import("/dashboard/dom.js");
+        const { renderJobs } = await import("/dashboard/jobs.js");
+        const progress = {
+          phase: "250 of 500 sources stored", fraction: 0.5, remaining_seconds: 30,
+          restart: "attempt 2 started because node 7 at host-17:7400 is down",
+        };
+        const metrics = { elapsed_seconds: 1, superstep_count: 0, step_count: 0 };
+        const job = { job_id: "job-1", state: "running", submitted_at: 0, progress, metrics };
+        document.getElementById("page").append(createPanel("Jobs", renderJobs([job], "")));
+        """);
+    assertUnclipped("td:has(progress)");
+  }
+
   @Test
   void explainsAFullQueueByItsCause() {
     browser.driver.get(url);

@@ -96,14 +96,31 @@ final class GeoJsonRowWriter implements RowWriter {
 
   @Override
   public void addGeometry(double... coordinates) {
-    boolean isPoint = coordinates.length == 2;
-    startValue()
-        .append(
-            isPoint
-                ? "{\"type\":\"Point\",\"coordinates\":["
-                : "{\"type\":\"LineString\",\"coordinates\":[[")
-        .append(CsvRowWriter.formatCoordinates(coordinates, ",", "],["))
-        .append(isPoint ? "]}" : "]]}");
+    startValue().append(formatGeometry(coordinates));
+  }
+
+  /** Cuts an edge whose shorter way crosses the antimeridian in two (RFC 7946, section 3.1.9). */
+  static String formatGeometry(double... coordinates) {
+    if (coordinates.length == 2) {
+      return "{\"type\":\"Point\",\"coordinates\":" + formatPoints(coordinates) + "}";
+    }
+    if (Math.abs(coordinates[2] - coordinates[0]) <= 180) {
+      return "{\"type\":\"LineString\",\"coordinates\":[" + formatPoints(coordinates) + "]}";
+    }
+    double meridian = Math.copySign(180, coordinates[0]);
+    double startDegrees = 180 - Math.abs(coordinates[0]);
+    double share =
+        startDegrees == 0 ? 0 : startDegrees / (startDegrees + 180 - Math.abs(coordinates[2]));
+    double latitude =
+        Math.rint((coordinates[1] + share * (coordinates[3] - coordinates[1])) * 1e7) / 1e7;
+    return "{\"type\":\"MultiLineString\",\"coordinates\":[[%s],[%s]]}"
+        .formatted(
+            formatPoints(coordinates[0], coordinates[1], meridian, latitude),
+            formatPoints(-meridian, latitude, coordinates[2], coordinates[3]));
+  }
+
+  private static String formatPoints(double... coordinates) {
+    return "[" + CsvRowWriter.formatCoordinates(coordinates, ",", "],[") + "]";
   }
 
   @Override

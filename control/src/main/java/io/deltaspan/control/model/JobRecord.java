@@ -56,7 +56,7 @@ public record JobRecord(JobStatus status, JobDetails details) {
    *
    * @param restartCause why the job's latest attempt under this leader failed
    * @param workCount grows while a node's workers advance, also if {@code fraction} does not
-   * @param stageMillis how long the running attempt at the stage has lasted
+   * @param stageMillis how long {@code fraction} takes at the running attempt's rate; 0 if unknown
    */
   public record Progress(
       String phase,

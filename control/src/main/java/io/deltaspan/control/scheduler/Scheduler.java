@@ -117,11 +117,7 @@ public final class Scheduler {
 
   public JobRecord.Progress getProgress(String jobId) {
     return findAttempt(jobId)
-        .flatMap(
-            attempt ->
-                attempt
-                    .findProgress()
-                    .map(progress -> progress.withStageMillis(attempt.getElapsedMillis())))
+        .flatMap(StageAttempt::findProgress)
         .or(() -> describeWait(jobId))
         .orElse(JobRecord.Progress.STARTING)
         .withRestartCause(findRestartCause(jobId));

@@ -90,6 +90,7 @@ public final class StageAttempt {
   private final Predicate<StageSlots.TaskDemand> taskMemory;
   private final JobEntry.Backoff backoff;
   private final long startNanos;
+  private final ProgressRate rate = new ProgressRate();
   private volatile StagePlanner.Plan plan;
   private volatile Supplier<Optional<JobRecord.Progress>> progressSource = Optional::empty;
   private BooleanSupplier hasStalled = () -> false;
@@ -174,7 +175,11 @@ public final class StageAttempt {
 
   Optional<JobRecord.Progress> findProgress() {
     progressSource.get().ifPresent(progress -> latestProgress = progress);
-    return Optional.ofNullable(latestProgress);
+    return Optional.ofNullable(latestProgress)
+        .map(
+            progress ->
+                progress.withStageMillis(
+                    rate.estimateMillis(progress.fraction(), getElapsedMillis())));
   }
 
   /** Returns the root cause of the attempt's failure, if it fails. */

@@ -155,6 +155,7 @@ public final class JobViews {
     double doneShare = stage == null ? fraction : stage.fraction();
     boolean hasRate =
         doneShare > 0
+            && elapsedSeconds > 0
             && (doneShare >= MIN_ESTIMATE_FRACTION
                 || (stage == null
                     ? totals.stepCount() > 0
