@@ -15,6 +15,7 @@ import io.deltaspan.control.leader.BackupCatalog;
 import io.deltaspan.control.leader.LeaderService;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.AssignmentCodec;
+import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.control.tasks.NodeServices;
 import io.deltaspan.control.tasks.TaskHost;
@@ -115,6 +116,7 @@ public final class ControlNode implements AutoCloseable {
     steps = new StageHost(driver, assignments::decodeAssignment, taskHost);
     taskHost.registerHandlers(steps::updateFence);
     ReplicaHost blobs = new ReplicaHost(store, blobClient, registration.incarnation());
+    endpoint.registerDiskHandler(NodeProtocol.MEASURE_ARTIFACTS, store::measureArtifacts);
     HealthAgent health = new HealthAgent(endpoint, store.getDiskMonitor());
     agent =
         new NodeAgent(

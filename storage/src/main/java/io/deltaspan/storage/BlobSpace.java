@@ -110,7 +110,7 @@ public final class BlobSpace {
     }
   }
 
-  private static long measureFile(Path file) {
+  static long measureFile(Path file) {
     return Math.ceilDiv(file.toFile().length(), BLOCK_BYTES) * BLOCK_BYTES;
   }
 }

@@ -306,6 +306,16 @@ public final class BlobStore {
     return hung ? Stream.empty() : blobs.streamArtifacts(firstId);
   }
 
+  /** Returns the space that the listed copies of {@code artifactIds} take. It asks the disk. */
+  public long measureArtifacts(long[] artifactIds) {
+    return Arrays.stream(artifactIds)
+        .boxed()
+        .flatMap(id -> streamArtifacts(id).limit(1).filter(parts -> parts.artifactId() == id))
+        .flatMap(StoredParts::streamBlobIds)
+        .mapToLong(id -> BlobSpace.measureFile(resolveFile(id, "")))
+        .sum();
+  }
+
   public List<BlobId> listBlobs() {
     return streamArtifacts(0).flatMap(StoredParts::streamBlobIds).toList();
   }

@@ -16,11 +16,6 @@ abstract class DerivingReleaseChecks extends ReleasedClusterChecks {
     super(commit, releasedVersion, basePort, resultCount);
   }
 
-  /** Returns whether the loads that the release has accepted may continue. */
-  boolean hasCurrentInputRules() {
-    return false;
-  }
-
   @Test
   @Order(1)
   void recognizesTheInputOfStoredSnapshots() {
@@ -42,25 +37,11 @@ abstract class DerivingReleaseChecks extends ReleasedClusterChecks {
   /** The derivation changes only the weight of a self-loop of one-way. */
   @Test
   @Order(3)
-  void finishesUnfinishedLoadsOnlyUnderTheSameInputRules() throws IOException {
-    List<Submission> loads = expected.unfinishedJobs().subList(3, 5);
-    if (hasCurrentInputRules()) {
-      loads.forEach(load -> awaitCompletion(load.jobId()));
-    } else {
-      for (Submission load : loads) {
-        assertThatThrownBy(() -> awaitCompletion(load.jobId()))
-            .hasMessageContaining("submit it again");
-      }
-      repeatUnfinishedLoads();
+  void failsUnfinishedLoadsUntilTheyAreSubmittedAgain() throws IOException {
+    for (Submission load : expected.unfinishedJobs().subList(3, 5)) {
+      assertThatThrownBy(() -> awaitCompletion(load.jobId()))
+          .hasMessageContaining("submit it again");
     }
-    for (String name : List.of("uploaded", "uploaded-change")) {
-      OracleAssertions.assertForest(cluster, cluster.runJob("mst", name), readGraph("one-way"));
-    }
-    assertThat(cluster.run("snapshot", "export", "uploaded-change", "--output=-").listLines())
-        .contains("0,0,0,77");
-  }
-
-  private void repeatUnfinishedLoads() {
     cluster
         .run("load", directory.resolve("inputs/one-way.csv"), "--name=uploaded", "--directed")
         .requireSuccess();
@@ -74,5 +55,10 @@ abstract class DerivingReleaseChecks extends ReleasedClusterChecks {
             "--update-weights",
             cluster.writeFile("edge_id,weight\n0,77\n"))
         .requireSuccess();
+    for (String name : List.of("uploaded", "uploaded-change")) {
+      OracleAssertions.assertForest(cluster, cluster.runJob("mst", name), readGraph("one-way"));
+    }
+    assertThat(cluster.run("snapshot", "export", "uploaded-change", "--output=-").listLines())
+        .contains("0,0,0,77");
   }
 }

@@ -2,7 +2,6 @@ package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.tables.schema.InputRules;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -14,11 +13,6 @@ import org.junit.jupiter.api.Test;
 class FourthReleaseClusterTest extends DerivingReleaseChecks {
   FourthReleaseClusterTest() {
     super("3ff137aa", 4, 5740, 60);
-  }
-
-  @Override
-  boolean hasCurrentInputRules() {
-    return InputRules.CURRENT == InputRules.VERSION_4;
   }
 
   @Test

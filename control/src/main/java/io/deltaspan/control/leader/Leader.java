@@ -97,7 +97,12 @@ final class Leader implements AutoCloseable {
     leases = new UploadLeases(context);
     driver = node.driver();
     specs = new SpecBudget(context, membership, node.driver());
-    disk = new DiskBudget(catalog, () -> membership.getMembers().values(), node.driver());
+    disk =
+        new DiskBudget(
+            catalog,
+            () -> membership.getMembers().values(),
+            inventories::getForeignBytes,
+            node.driver());
     planner = new StagePlanner(catalog, membership, inventories);
     backups = new BackupCatalog(context, membership, confirmer);
     scheduler =

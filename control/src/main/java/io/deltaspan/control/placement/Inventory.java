@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -25,22 +26,34 @@ public record Inventory(BlobSet missing, BlobSet surplus) {
    */
   public static Inventory compareListing(
       Placements placements, int nodeId, Iterator<StoredParts> listing) {
+    return compareListing(placements, nodeId, listing, _ -> {});
+  }
+
+  /** The same, and passes the listed artifacts that have no placement to {@code unplacedIds}. */
+  public static Inventory compareListing(
+      Placements placements, int nodeId, Iterator<StoredParts> listing, LongConsumer unplacedIds) {
     Inventory inventory = new Inventory(new BlobSet(), new BlobSet());
     Map<Long, int[]> partsByTable = new HashMap<>();
-    StoredParts stored = null;
+    StoredParts stored = listing.hasNext() ? listing.next() : null;
     for (ArtifactEntry artifact : placements.artifacts()) {
-      while ((stored == null || stored.artifactId() < artifact.id()) && listing.hasNext()) {
-        stored = listing.next();
+      int[] storedParts = new int[0];
+      while (stored != null && stored.artifactId() <= artifact.id()) {
+        if (stored.artifactId() == artifact.id()) {
+          storedParts = stored.partIndexes();
+        } else {
+          unplacedIds.accept(stored.artifactId());
+        }
+        stored = listing.hasNext() ? listing.next() : null;
       }
       int[] tableParts =
           partsByTable.computeIfAbsent(
               artifact.tableId(), id -> placements.getTable(id).listParts(nodeId));
       inventory.compareArtifact(
-          artifact,
-          listExpectedParts(artifact, tableParts, nodeId),
-          stored != null && stored.artifactId() == artifact.id()
-              ? stored.partIndexes()
-              : new int[0]);
+          artifact, listExpectedParts(artifact, tableParts, nodeId), storedParts);
+    }
+    if (stored != null) {
+      unplacedIds.accept(stored.artifactId());
+      listing.forEachRemaining(parts -> unplacedIds.accept(parts.artifactId()));
     }
     return inventory;
   }

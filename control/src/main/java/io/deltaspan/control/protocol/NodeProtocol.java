@@ -238,6 +238,10 @@ public final class NodeProtocol {
   public static final RpcMethod<ListRequest, Listing> LIST_COPIES =
       RpcMethod.forJson("control.list_copies", ListRequest.class, Listing.class);
 
+  /** Returns the bytes that the node's copies of the artifacts with these ids take. */
+  public static final RpcMethod<long[], Long> MEASURE_ARTIFACTS =
+      RpcMethod.forJson("control.measure_artifacts", long[].class, Long.class);
+
   /** Returns the blobs of which no source has an intact copy. */
   public static final RpcMethod<CopyRequest, BlobId[]> MAKE_COPIES =
       RpcMethod.forJson("control.make_copies", CopyRequest.class, BlobId[].class);

@@ -1,6 +1,7 @@
 package io.deltaspan.control.repair;
 
 import io.deltaspan.common.Futures;
+import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.catalog.Placements;
 import io.deltaspan.control.membership.Exclusions;
@@ -13,6 +14,8 @@ import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.term.LeaderContext;
 import io.deltaspan.storage.StoredParts;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Iterator;
@@ -25,6 +28,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +59,7 @@ public final class InventoryCollector {
   private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
   private final Map<Integer, Generation> generations = new ConcurrentHashMap<>();
   private final Map<Integer, Failures> failures = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> foreignBytes = new ConcurrentHashMap<>();
   private final Set<Integer> listingIds = ConcurrentHashMap.newKeySet();
   private final Semaphore listingSlots = new Semaphore(MAX_CONCURRENT_LISTINGS, true);
   private final AtomicLong revision = new AtomicLong();
@@ -254,15 +259,56 @@ public final class InventoryCollector {
       Iterator<StoredParts> listing =
           NodeProtocol.Listing.iteratePages(
               firstId -> requestPage(member, firstId, context.timings().probeTimeout()));
-      Inventory inventory = Inventory.compareListing(placements, member.getId(), listing);
+      LongList unplacedIds = new LongArrayList();
+      Inventory inventory =
+          Inventory.compareListing(placements, member.getId(), listing, unplacedIds::add);
       entries.put(
           member.getId(),
           new Entry(inventory, member.getDiskVersion(), generation, context.getNanos()));
       revision.incrementAndGet();
       context.changes().notifyChange();
+      measureForeignBlobs(member, unplacedIds);
     } finally {
       listingSlots.release();
     }
+  }
+
+  private void measureForeignBlobs(Member member, LongList unplacedIds) {
+    Catalog catalog = context.catalog();
+    // In this order, so that a stage or upload that commits meanwhile is not missed.
+    Set<Long> openIds =
+        unplacedIds.isEmpty()
+            ? Set.of()
+            : catalog.listUnfinishedJobs().stream()
+                .flatMap(job -> Stream.ofNullable(job.stage()))
+                .flatMap(stage -> stage.streamLayerIds().boxed())
+                .collect(Collectors.toSet());
+    long[] foreignIds =
+        unplacedIds
+            .longStream()
+            .filter(id -> !openIds.contains(id) && !catalog.hasLease(id))
+            .filter(id -> catalog.findArtifact(id).isEmpty() && !catalog.hasTombstone(id))
+            .toArray();
+    foreignBytes.put(
+        member.getId(),
+        foreignIds.length == 0
+            ? 0L
+            : Futures.awaitResult(
+                context
+                    .endpoint()
+                    .call(
+                        member.getAddress(),
+                        NodeProtocol.MEASURE_ARTIFACTS,
+                        foreignIds,
+                        context.timings().callTimeout())));
+  }
+
+  /**
+   * Returns the size of the node's blobs whose ids this catalog has never given out. They belong to
+   * another history or cluster, and nothing deletes them.
+   */
+  public long getForeignBytes(int nodeId) {
+    return foreignBytes.getOrDefault(nodeId, 0L);
   }
 
   NodeProtocol.Listing requestPage(Member member, long firstArtifactId, Duration timeout) {

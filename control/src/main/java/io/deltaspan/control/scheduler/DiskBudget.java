@@ -23,6 +23,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,14 +43,18 @@ public final class DiskBudget {
     /** The part of the job's estimate, with its tolerance, that its stages have not used yet. */
     final long admittedBytes;
 
+    final long committedBytes;
     long remainingBytes;
+
+    /** What the job may store beyond its estimate, and what its user's quota counts for that. */
+    long grantedExcessBytes;
 
     /** Whether {@code remainingBytes} did not fit, so that only {@code admittedBytes} are held. */
     boolean refused;
 
-    Demand(int stageCount, long admittedBytes, long remainingBytes) {
+    Demand(int stageCount, long admittedBytes, long committedBytes, long remainingBytes) {
       this.stageCount = stageCount;
-
+      this.committedBytes = committedBytes;
       this.admittedBytes = admittedBytes;
       this.remainingBytes = remainingBytes;
     }
@@ -80,6 +85,7 @@ public final class DiskBudget {
 
   private final Catalog catalog;
   private final Supplier<Collection<Member>> members;
+  private final IntToLongFunction foreignBytes;
   private final StageDriver driver;
   private final Map<String, Demand> demandsByJob = new HashMap<>();
 
@@ -89,7 +95,13 @@ public final class DiskBudget {
   private @Nullable Totals totals;
   private @Nullable String deletionAdvice;
 
-  public DiskBudget(Catalog catalog, Supplier<Collection<Member>> members, StageDriver driver) {
+  /** {@code foreignBytes} returns by node id the size of the blobs of another history. */
+  public DiskBudget(
+      Catalog catalog,
+      Supplier<Collection<Member>> members,
+      IntToLongFunction foreignBytes,
+      StageDriver driver) {
+    this.foreignBytes = foreignBytes;
     this.catalog = catalog;
     this.members = members;
     this.driver = driver;
@@ -132,9 +144,10 @@ public final class DiskBudget {
     }
     releaseBytes(request);
     long neededBytes = UsageCounter.countReservedBytes(request);
-    catalog
-        .findQuotaBytes(request.user())
-        .ifPresent(quotaBytes -> checkQuota(request.user(), neededBytes, quotaBytes));
+    Optional<DeltaspanException> excess = findQuotaExcess(request.user(), neededBytes);
+    if (excess.isPresent()) {
+      throw excess.get();
+    }
     DiskStatus status = getStatus();
     if (neededBytes >= status.headroomBytes()) {
       boolean fitsLater = neededBytes < status.capacityBytes() - getTotals().dataBytes;
@@ -152,7 +165,12 @@ public final class DiskBudget {
     bytesBySubmission.put(request, neededBytes);
   }
 
-  private void checkQuota(String user, long neededBytes, long quotaBytes) {
+  /** Returns the refusal if {@code user} may not store {@code neededBytes} more. */
+  private Optional<DeltaspanException> findQuotaExcess(String user, long neededBytes) {
+    Long quotaBytes = catalog.findQuotaBytes(user).orElse(null);
+    if (quotaBytes == null) {
+      return Optional.empty();
+    }
     UserUsage usage = UsageCounter.countUsage(catalog).get(user);
     long usedBytes =
         (usage == null ? 0 : usage.storedBytes() + usage.reservedBytes())
@@ -160,16 +178,22 @@ public final class DiskBudget {
                 .filter(request -> request.user().equals(user))
                 .mapToLong(UsageCounter::countReservedBytes)
                 .sum();
-    if (usedBytes + neededBytes > quotaBytes) {
-      throw new DeltaspanException(
-          ErrorCode.INSUFFICIENT_CAPACITY,
-          "the job needs about %s of disk per copy, and %s has used %s of a quota of %s, unfinished jobs included; delete results or snapshots, for example with 'deltaspan prune'"
-              .formatted(
-                  Admission.formatMebibytes(neededBytes),
-                  user,
-                  Admission.formatMebibytes(usedBytes),
-                  Admission.formatMebibytes(quotaBytes)));
+    for (JobEntry entry : catalog.listUnfinishedJobs()) {
+      usedBytes +=
+          entry.status().user().equals(user) ? getDemand(entry.job()).grantedExcessBytes : 0;
     }
+    if (usedBytes + neededBytes <= quotaBytes) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new DeltaspanException(
+            ErrorCode.INSUFFICIENT_CAPACITY,
+            "the job needs about %s of disk per copy, and %s has used %s of a quota of %s, unfinished jobs included; delete results or snapshots, for example with 'deltaspan prune'"
+                .formatted(
+                    Admission.formatMebibytes(neededBytes),
+                    user,
+                    Admission.formatMebibytes(usedBytes),
+                    Admission.formatMebibytes(quotaBytes))));
   }
 
   public synchronized void releaseBytes(JobRequest request) {
@@ -184,7 +208,8 @@ public final class DiskBudget {
   /**
    * Returns why {@code job} may not store {@code neededBytes} more. Within its estimate it only
    * yields to the repair of copies that are already lost, since its admission has provided for that
-   * loss. Beyond it, the job must leave the room for repair and what other jobs hold.
+   * loss. Beyond it, the job must leave the room for repair and what other jobs hold, and stay
+   * within its user's quota.
    */
   synchronized Optional<DeltaspanException> findShortage(JobRecord job, long neededBytes) {
     Demand demand = getDemand(job);
@@ -201,6 +226,16 @@ public final class DiskBudget {
           Math.min(availableBytes, Math.max(demand.admittedBytes, capacityBytes - heldBytes));
     }
     demand.refused = neededBytes > availableBytes;
+    long excessBytes = demand.committedBytes + neededBytes - job.request().diskBytes();
+    if (isOverrun && !demand.refused && excessBytes > demand.grantedExcessBytes) {
+      Optional<DeltaspanException> excess =
+          findQuotaExcess(job.request().user(), excessBytes - demand.grantedExcessBytes);
+      if (excess.isPresent()) {
+        demand.refused = true;
+        return excess;
+      }
+      demand.grantedExcessBytes = excessBytes;
+    }
     return !demand.refused
         ? Optional.empty()
         : Optional.of(
@@ -292,8 +327,7 @@ public final class DiskBudget {
     List<RepairCapacity.Disk> disks =
         candidates.stream()
             .filter(Member::isUp)
-            .map(
-                member -> member.describeDisk(member.disk().storedBytes(), member.getUsableBytes()))
+            .map(member -> member.describeDisk(countOwnBytes(member), member.getUsableBytes()))
             .toList();
     List<RepairCapacity.Disk> writable =
         disks.stream().filter(disk -> disk.usableBytes() > 0).toList();
@@ -348,7 +382,10 @@ public final class DiskBudget {
       }
       long admittedBytes =
           (long) (ESTIMATE_TOLERANCE * request.diskBytes()) + TOLERANCE_BYTES - committedBytes;
-      demand = new Demand(job.steps().size(), Math.max(0, admittedBytes), remainingBytes);
+      demand =
+          new Demand(
+              job.steps().size(), Math.max(0, admittedBytes), committedBytes, remainingBytes);
+      demand.grantedExcessBytes = Math.max(0, committedBytes - request.diskBytes());
       demandsByJob.put(job.jobId(), demand);
     }
     return demand;
@@ -371,12 +408,17 @@ public final class DiskBudget {
         : totals;
   }
 
+  /** The blobs of another history are never deleted, so their space is no capacity. */
+  private long countOwnBytes(Member member) {
+    return Math.max(0, member.disk().storedBytes() - foreignBytes.applyAsLong(member.getId()));
+  }
+
   /** Returns what the disks store per copy outside open stages, including deleted artifacts. */
   private long sumRetainedBytes() {
     long retainedBytes = 0;
     for (Member member : members.get()) {
       if (member.isUp()) {
-        retainedBytes += member.disk().storedBytes();
+        retainedBytes += countOwnBytes(member);
         for (long writtenBytes : member.disk().writtenBytesByArtifact().values()) {
           retainedBytes -= writtenBytes;
         }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.Role;
 import io.deltaspan.control.StageDriver;
 import io.deltaspan.control.TestRequests;
 import io.deltaspan.control.catalog.Catalog;
@@ -17,6 +18,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.StageAssignment;
+import io.deltaspan.control.model.TokenLimits;
 import io.deltaspan.storage.BlobSpace;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +41,7 @@ class DiskBudgetTest {
           throw new UnsupportedOperationException();
         }
       };
-  private final DiskBudget budget = new DiskBudget(catalog, () -> members, driver);
+  private final DiskBudget budget = new DiskBudget(catalog, () -> members, _ -> 0, driver);
 
   @BeforeEach
   void registerNodes() {
@@ -112,6 +114,20 @@ class DiskBudgetTest {
   }
 
   @Test
+  void stopsJobsThatOutgrowTheirEstimatesAtTheQuota() {
+    applyCommand(
+        new Command.IssueToken(
+            "ana", "hash", Role.ANALYST, false, null, new TokenLimits(20 * GIB, null)));
+    JobRecord job = submitLoad(5);
+    JobRecord other = submitLoad(5);
+    assertThat(budget.findShortage(job, 12 * GIB)).isEmpty();
+    assertThat(budget.findShortage(job, 12 * GIB)).as("a repeated check").isEmpty();
+    assertThat(budget.findShortage(other, 9 * GIB).orElseThrow()).hasMessageContaining("quota");
+    assertFails(ErrorCode.INSUFFICIENT_CAPACITY, "quota", () -> submitLoad(4));
+    assertThat(budget.findShortage(job, 16 * GIB).orElseThrow()).hasMessageContaining("quota");
+  }
+
+  @Test
   void completesAnAcceptedJobInTheRoomThatRepairLeaves() {
     JobRecord job = submitLoad(80);
     members.subList(0, 2).clear();
@@ -123,6 +139,17 @@ class DiskBudgetTest {
     assertThat(budget.findShortage(job, 80 * GIB)).isEmpty();
     members.subList(3, 5).clear();
     assertThat(budget.findShortage(job)).as("shortage on three machines").isPresent();
+  }
+
+  @Test
+  void countsTheBlobsOfAnotherHistoryAsNoCapacity() {
+    members.replaceAll(member -> withStoredBytes(member, 30 * GIB));
+    // That of empty machines with 70 GiB each.
+    assertThat(
+            new DiskBudget(catalog, () -> members, _ -> 30 * GIB, driver)
+                .getStatus()
+                .capacityBytes())
+        .isEqualTo(63 * GIB);
   }
 
   @Test
