@@ -1,6 +1,7 @@
 """Attributes, coordinates, inbound runs and trees over terminals."""
 
 import networkx as nx
+import numpy as np
 import pandas as pd
 import polars as pl
 import pytest
@@ -46,6 +47,46 @@ def test_snaps_points_with_ties_to_the_lower_id(client, snapshot):
     assert client.snap_points(derived, table, columns=columns).vertex.tolist() == ["d"]
 
 
+def test_result_for_a_polars_table_can_be_printed_and_filtered(client, snapshot):
+    texts = ["near", "far"]
+    points = pl.DataFrame(
+        {
+            "text": texts,
+            "binary": [text.encode() for text in texts],
+            "category": pl.Series(texts, dtype=pl.Categorical),
+            "list": [texts, []],
+            "array": pl.Series([texts, texts], dtype=pl.Array(pl.String, 2)),
+            "struct": [{"text": text} for text in texts],
+            "lon": [0.5, 90],
+            "lat": [1, 0],
+        }
+    )
+    snapped = client.snap_points(snapshot, points, max_snap_distance=np.int64(100))
+    assert "far" in snapped.to_string()
+    assert snapped.dropna().to_dict("records") == [
+        {**points.row(0, named=True), "vertex": "c", "snap_distance": 0}
+    ]
+
+
+@pytest.mark.parametrize(
+    ("points", "expected_message"),
+    [
+        (pd.DataFrame({"long": [True], "lat": [1]}), "'long' must hold numbers"),
+        ("points.csv", "must be a DataFrame"),
+    ],
+)
+def test_refuses_points_without_numbers(client, snapshot, points, expected_message):
+    with pytest.raises(deltaspan.InvalidInputError, match=expected_message):
+        client.snap_points(snapshot, points)
+
+
+def test_previews_the_vertices(client):
+    preview = client.preview_load(
+        EDGES, directed=True, attributes=["km"], vertices=VERTICES, vertex_columns={"vertex": "name"}
+    )
+    assert len(preview.files) == 2
+
+
 def test_names_the_row_of_a_bad_value(client, snapshot):
     with pytest.raises(deltaspan.InvalidInputError, match="row 2: the latitude"):
         client.snap_points(snapshot, pd.DataFrame({"lon": [0, 1], "lat": [0, None]}))
@@ -61,6 +102,8 @@ def test_runs_inbound(client, snapshot):
     expected = nx.shortest_path_length(graph, target="c", weight="minutes")
     assert result.direction == "inbound"
     assert dict(zip(rows.vertex, rows.distance, strict=True)) == expected
+    assert result.get_path("c", "a").vertices == ["a", "b", "c"]
+    assert result.get_path("c", "c").vertices == ["c"]
 
 
 def test_connects_terminals(client, snapshot):

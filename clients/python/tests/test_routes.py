@@ -43,7 +43,8 @@ def result(client):
 def test_pairs_may_be_tuples_or_any_table(result):
     columns = {"source": ["b", "a", "a", "a"], "vertex": ["a", "c", "c", "a"]}
     tuples = zip(*columns.values(), strict=True)
-    for pairs in (tuples, pd.DataFrame(columns), pl.DataFrame(columns), pa.table(columns)):
+    series = pd.Series(zip(*columns.values(), strict=True))
+    for pairs in (tuples, series, pd.DataFrame(columns), pl.DataFrame(columns), pa.table(columns)):
         rows = result.select_rows(pairs=pairs, sum_attributes=["km", "distance"]).to_arrow()
         assert rows.column_names == ["source", "vertex", "distance", "km", "distance_sum"]
         assert sorted(list_rows(rows)) == [
@@ -52,7 +53,8 @@ def test_pairs_may_be_tuples_or_any_table(result):
             ("b", "a", None, None, None),
         ]
     assert result.select_rows(pairs=[]).to_arrow().num_rows == 0
-    for pairs in (["ab"], [("a", "b", "c")], pd.DataFrame({"from": ["a"], "to": ["b"]})):
+    records = [{"source": "a", "vertex": "b"}]
+    for pairs in (["ab"], [("a", "b", "c")], records, pd.DataFrame({"from": ["a"], "to": ["b"]})):
         with pytest.raises(deltaspan.InvalidInputError, match="pairs"):
             result.select_rows(pairs=pairs)
 
@@ -111,11 +113,11 @@ def test_base_may_have_other_vertices_and_weights(client, result):
 
 def test_flows_of_a_table_or_a_file(result, tmp_path, caplog):
     demands = pd.DataFrame(
-        {"source": ["a", "b", "a"], "vertex": ["c", "c", "z"], "load": [1, 2, 7]}
+        {"source": ["a", "b", "a"], "vertex": ["c", "c", "z"], "load, t": [1, 2, 7]}
     )
     expected = [(1, "a", "b", 1), (2, "b", "c", 3)]
     with caplog.at_level(logging.WARNING, "deltaspan"):
-        flows = result.get_edge_flows(demands, columns={"demand": "load"})
+        flows = result.get_edge_flows(demands, columns={"demand": "load, t"})
     assert list(flows.itertuples(index=False, name=None)) == expected
     assert (
         "1 of 3 rows, whose demand is 7, are unreachable; the first is demands, row 3"

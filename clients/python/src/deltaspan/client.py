@@ -177,9 +177,7 @@ class Client(BackupMethods, ExportMethods, TokenMethods):
         body = format_load_options(locals())
         items = list_inputs(data)
         body = add_graph_options(items, body)
-        items_by_change: dict[str | None, Sequence[Any]] = {None: items}
-        if vertices is not None:
-            items_by_change["set_vertices"] = list_inputs(vertices)
+        items_by_change = _group_inputs(items, vertices)
         return self._run_load(
             items_by_change, body, server_side, if_absent, allow_missing_fingerprint, wait_for_index
         )
@@ -191,6 +189,8 @@ class Client(BackupMethods, ExportMethods, TokenMethods):
         directed: bool | None = None,
         columns: Mapping[str, str | None] | Sequence[str] | None = None,
         attributes: Sequence[str] | None = None,
+        vertices: Input | Iterable[Input] | None = None,
+        vertex_columns: Mapping[str, str] | None = None,
         skip_lines: int = 0,
         keep_totals: bool = False,
         id_type: Literal["auto", "integer", "text"] = "auto",
@@ -209,8 +209,9 @@ class Client(BackupMethods, ExportMethods, TokenMethods):
         body = {"name": "", **format_load_options(locals())}
         items = list_inputs(data)
         body = add_graph_options(items, body)
+        items_by_change = _group_inputs(items, vertices)
         with tempfile.TemporaryDirectory(prefix="deltaspan-") as directory:
-            load = Load(self, self._session, {None: items}, body, server_side, Path(directory))
+            load = Load(self, self._session, items_by_change, body, server_side, Path(directory))
             return load.preview_input()
 
     def derive_snapshot(
@@ -628,6 +629,10 @@ def _delete_unless_pinned(delete: Callable[[str], None], names: Iterable[str]) -
         except (ConflictError, NotFoundError) as error:
             logger.warning("%s", error)
     return deleted
+
+
+def _group_inputs(items: Sequence[Any], vertices: Any) -> dict[str | None, Sequence[Any]]:
+    return {None: items} | ({} if vertices is None else {"set_vertices": list_inputs(vertices)})
 
 
 def _get_name(snapshot: Snapshot | str) -> str:

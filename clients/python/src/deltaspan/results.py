@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import json
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
 from typing import Any, Literal, TypeAlias
@@ -197,17 +197,18 @@ class SsspResult(_Result):
         self,
         demands: Demands,
         *,
-        columns: Mapping[str, str] | None = None,
+        columns: Mapping[str, str] | Sequence[str] | None = None,
         skip_unknown_ids: bool = False,
         geometry: bool = False,
         skip_lines: int = 0,
         keep_totals: bool = False,
         decimal_separator: Literal[".", ","] | None = None,
+        allow_missing_newline: bool = False,
     ) -> Rows:
         """Select ``edge_id, source, target, flow``: the sum of ``demands`` over their routes.
 
         ``demands`` is a table or a file of ``source, vertex, demand``; ``columns`` maps these roles
-        to other names. The demand without a route is logged.
+        to other names, or lists them in order. The demand without a route is logged.
         """
         options = {
             "columns": json.dumps(format_columns(columns)) if columns else None,
@@ -216,6 +217,7 @@ class SsspResult(_Result):
             "skip_lines": skip_lines,
             "keep_totals": keep_totals,
             "decimal_separator": decimal_separator,
+            "allow_missing_newline": allow_missing_newline,
         }
         return FlowRows(self._session, format_path("jobs", self.job_id), demands, options)
 

@@ -3,28 +3,32 @@
 from __future__ import annotations
 
 import json
-import re
+import math
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any
+from numbers import Real
+from typing import Any
 
+import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from deltaspan import values
 from deltaspan.errors import InvalidInputError
-from deltaspan.models import Snapshot
+from deltaspan.loading import format_columns
+from deltaspan.models import Model, Snapshot
 from deltaspan.session import Session
-from deltaspan.transport import create_post, format_path, logger
+from deltaspan.transport import create_post, format_path, log_notes, logger
 
-if TYPE_CHECKING:
-    import pandas as pd
-
-_MAX_POINT_COUNT = 100_000
-_NAMES_BY_ROLE = {
-    "longitude": ("longitude", "lon", "lng", "long", "x", "x_coord"),
-    "latitude": ("latitude", "lat", "y", "y_coord"),
-}
+# A node holds the vertex ids of a whole request, and a text id may have 1,024 bytes.
+_MAX_POINT_COUNT_BY_ID_TYPE = {"integer": 100_000, "text": 10_000}
 _MAX_DEGREES_BY_ROLE = {"longitude": 180, "latitude": 90}
+
+
+class _SnapColumns(Model):
+    longitude: int
+    latitude: int
+    replaced: list[int]
+    notes: list[str]
 
 
 def snap_points(
@@ -34,16 +38,23 @@ def snap_points(
     columns: Mapping[str, str],
     max_snap_distance: float | None,
 ) -> pd.DataFrame:
-    if unknown := set(columns) - set(_NAMES_BY_ROLE):
-        raise InvalidInputError(f"columns has the roles longitude and latitude, not {min(unknown)}")
-    frame = points.copy() if hasattr(points, "iloc") else values.convert_to_pandas(pa.table(points))
-    longitudes, latitudes = (_read_degrees(frame, role, columns) for role in _NAMES_BY_ROLE)
+    if max_snap_distance is not None:
+        if not (isinstance(max_snap_distance, Real) and max_snap_distance >= 0):
+            raise InvalidInputError(
+                f"max_snap_distance must be a non-negative number, not {max_snap_distance!r}"
+            )
+        max_snap_distance = None if math.isinf(max_snap_distance) else float(max_snap_distance)
+    frame = _convert_points(points)
+    selection = _select_columns(session, frame, columns)
+    longitudes = _read_degrees(frame.iloc[:, selection.longitude], "longitude")
+    latitudes = _read_degrees(frame.iloc[:, selection.latitude], "latitude")
     path = format_path("snapshots", snapshot.snapshot, "snap", snapshot_id=snapshot.snapshot_id)
     found: list[dict[str, Any]] = []
-    for start in range(0, len(frame), _MAX_POINT_COUNT):
+    batch_size = _MAX_POINT_COUNT_BY_ID_TYPE[snapshot.id_type]
+    for start in range(0, len(frame), batch_size):
         body = {
-            "longitudes": longitudes[start : start + _MAX_POINT_COUNT].to_pylist(),
-            "latitudes": latitudes[start : start + _MAX_POINT_COUNT].to_pylist(),
+            "longitudes": longitudes[start : start + batch_size].to_pylist(),
+            "latitudes": latitudes[start : start + batch_size].to_pylist(),
             "max_snap_distance": max_snap_distance,
         }
         found += json.loads(session.transport.send_request(create_post(path, body)))["points"]
@@ -55,31 +66,51 @@ def snap_points(
         "vertex": vertices.cast(pa.int64()) if snapshot.id_type == "integer" else vertices,
         "snap_distance": pa.array([point.get("snap_distance") for point in found], pa.float64()),
     }
+    snapped = frame.drop(columns=[frame.columns[index] for index in selection.replaced])
     for name, column in values.convert_to_pandas(pa.table(added)).items():
-        frame[name] = column.array
-    return frame
+        snapped[name] = column.array
+    return snapped
 
 
-def _read_degrees(frame: pd.DataFrame, role: str, columns: Mapping[str, str]) -> pa.Array:
-    names = (columns[role],) if role in columns else _NAMES_BY_ROLE[role]
-    labels = [label for name in names for label in frame if _is_same_name(str(label), name)]
-    if not labels:
-        raise InvalidInputError(
-            f"points has no column '{names[0]}'; name the {role} with columns={{'{role}': NAME}}"
-        )
+def _convert_points(points: Any) -> pd.DataFrame:
+    if isinstance(points, pd.DataFrame):
+        return points
     try:
-        degrees = pa.array(frame[labels[0]]).cast(pa.float64())
+        return values.convert_to_pandas(pa.table(points))
     except (ValueError, TypeError, NotImplementedError) as error:
-        raise InvalidInputError(f"the column '{labels[0]}' must hold numbers: {error}") from error
+        raise InvalidInputError(
+            f"points must be a DataFrame or an Arrow table, not {type(points).__name__}: {error}"
+        ) from error
+
+
+def _select_columns(
+    session: Session, frame: pd.DataFrame, columns: Mapping[str, str]
+) -> _SnapColumns:
+    """A node selects them, with the code that the command line runs on a file."""
+    body = {"header": list(map(str, frame.columns)), "columns": format_columns(columns)}
+    response = session.transport.send_request(create_post("/v1/snap-columns", body))
+    selection = _SnapColumns.model_validate_json(response)
+    log_notes(selection.notes)
+    return selection
+
+
+def _read_degrees(column: pd.Series[Any], role: str) -> pa.Array:
+    try:
+        degrees = pa.array(column, from_pandas=True)
+        if degrees.type != pa.float64():
+            # Through their text, Booleans fail, and a float32 has its shortest decimal form.
+            degrees = degrees.cast(pa.large_string()).cast(pa.float64())
+    except (ValueError, TypeError, NotImplementedError) as error:
+        raise InvalidInputError(f"the column '{column.name}' must hold numbers: {error}") from error
     limit = _MAX_DEGREES_BY_ROLE[role]
     row = pc.index(pc.fill_null(pc.less_equal(pc.abs(degrees), limit), False), False).as_py()
     if row >= 0:
-        raise InvalidInputError(
-            f"points, row {row + 1}: the {role} {degrees[row]} is not from -{limit} to {limit};"
+        value = degrees[row].as_py()
+        cause = (
+            "is missing"
+            if value is None
+            else f"{value} is not from -{limit} to {limit};"
             " convert projected coordinates to WGS 84 (EPSG:4326)"
         )
+        raise InvalidInputError(f"points, row {row + 1}: the {role} {cause}")
     return degrees
-
-
-def _is_same_name(name: str, other_name: str) -> bool:
-    return re.sub(r"[\W_]", "", name.lower()) == re.sub(r"[\W_]", "", other_name.lower())

@@ -15,6 +15,7 @@ from http.client import BadStatusLine
 from typing import Any
 from urllib.parse import quote, urlencode
 
+import numpy as np
 from pydantic import ValidationError
 from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError, NewConnectionError
@@ -36,6 +37,7 @@ from deltaspan.errors import (
     BusyError,
     ConflictError,
     InsufficientCapacityError,
+    InvalidInputError,
     UnavailableError,
     create_error,
     is_known_code,
@@ -94,7 +96,14 @@ def create_post(
     if idempotency_key is not None:
         headers["Idempotency-Key"] = idempotency_key
     fields = {name: value for name, value in body.items() if value is not None}
-    return Request("POST", path, json.dumps(fields).encode(), headers, streamed)
+    content = json.dumps(fields, default=_convert_scalar).encode()
+    return Request("POST", path, content, headers, streamed)
+
+
+def _convert_scalar(value: object) -> object:
+    if not isinstance(value, np.generic):
+        raise InvalidInputError(f"an argument has the unsupported type {type(value).__name__}")
+    return value.item()
 
 
 @dataclass

@@ -7,6 +7,7 @@ from array import ArrayType
 from collections.abc import Iterable, Sequence, Sized
 from datetime import timedelta
 from decimal import Decimal
+from itertools import pairwise
 from numbers import Integral
 from typing import Any, TypeAlias
 from uuid import UUID
@@ -17,6 +18,7 @@ import pyarrow as pa
 
 from deltaspan.errors import InvalidInputError
 from deltaspan.models import IdType, WeightType
+from deltaspan.transport import logger
 
 VertexId: TypeAlias = int | str
 VertexIds: TypeAlias = VertexId | Iterable[VertexId]
@@ -56,18 +58,36 @@ def format_ids(parameter: str, vertex_ids: VertexIds) -> list[str]:
 
 def format_pairs(pairs: Any) -> dict[str, list[str]]:
     """Accepts a table with the columns ``source`` and ``vertex``, or an iterable of pairs."""
-    if hasattr(pairs, "__arrow_c_stream__"):
+    is_column = hasattr(pairs, "dtype") or isinstance(pairs, pa.ChunkedArray)
+    if hasattr(pairs, "__arrow_c_stream__") and not is_column:
         table = pairs if isinstance(pairs, pd.DataFrame) else pa.table(pairs)
         names = list(table.columns if isinstance(table, pd.DataFrame) else table.column_names)
         if names.count("source") != 1 or names.count("vertex") != 1:
             raise InvalidInputError(f"pairs needs the columns source and vertex, but has {names}")
+        if ("vertex", "snap_distance") in pairwise(names):
+            table = _drop_unsnapped_points(table)
         sources, vertices = table["source"], table["vertex"]
     else:
         rows = list(pairs) if isinstance(pairs, Iterable) else [pairs]
-        if any(isinstance(row, str) or not isinstance(row, Sized) or len(row) != 2 for row in rows):
+        if not all(map(_is_pair, rows)):
             raise InvalidInputError("pairs must be a table, or an iterable of (source, vertex)")
         sources, vertices = [row[0] for row in rows], [row[1] for row in rows]
     return {"sources": format_ids("pairs", sources), "vertices": format_ids("pairs", vertices)}
+
+
+def _drop_unsnapped_points(table: Any) -> Any:
+    if isinstance(table, pd.DataFrame):
+        snapped = table[table["vertex"].notna()]
+    else:
+        snapped = _cast_views(table.select(["source", "vertex"])).filter(table["vertex"].is_valid())
+    if skipped_count := len(table) - len(snapped):
+        logger.warning("pairs: skipped %d point(s) without a vertex", skipped_count)
+    return snapped
+
+
+def _is_pair(row: object) -> bool:
+    is_ordered = isinstance(row, Sequence | np.ndarray) and not isinstance(row, str | bytes)
+    return is_ordered and isinstance(row, Sized) and len(row) == 2
 
 
 def require_exact_floats(parameter: str, ids: Iterable[object]) -> None:
@@ -127,10 +147,35 @@ def create_weight_array(texts: Sequence[str], weight_type: WeightType) -> pa.Arr
 
 def convert_to_pandas(table: pa.Table) -> pd.DataFrame:
     """Keeps the Arrow types. NumPy's would turn an int64 column with a null into float64."""
-    frame: pd.DataFrame = table.to_pandas(types_mapper=pd.ArrowDtype)
+    frame: pd.DataFrame = _cast_views(table).to_pandas(types_mapper=pd.ArrowDtype)
     if marker := (table.schema.metadata or {}).get(FORMAT_MARKER_KEY.encode()):
         frame.attrs[FORMAT_MARKER_KEY] = marker.decode()
     return frame
+
+
+def _cast_views(table: pa.Table) -> pa.Table:
+    """Arrow cannot filter the string views that Polars exports, and pandas cannot print them."""
+    schema = pa.schema(map(_replace_views, table.schema), table.schema.metadata)
+    return table if schema == table.schema else table.cast(schema)
+
+
+def _replace_views(field: pa.Field) -> pa.Field:
+    arrow_type = field.type
+    if pa.types.is_string_view(arrow_type):
+        arrow_type = pa.large_string()
+    elif pa.types.is_binary_view(arrow_type):
+        arrow_type = pa.large_binary()
+    elif pa.types.is_dictionary(arrow_type):
+        value_type = _replace_views(pa.field("", arrow_type.value_type)).type
+        arrow_type = pa.dictionary(arrow_type.index_type, value_type, arrow_type.ordered)
+    elif pa.types.is_struct(arrow_type):
+        arrow_type = pa.struct(map(_replace_views, arrow_type))
+    elif pa.types.is_large_list(arrow_type):
+        arrow_type = pa.large_list(_replace_views(arrow_type.value_field))
+    elif pa.types.is_list(arrow_type) or pa.types.is_fixed_size_list(arrow_type):
+        list_size = getattr(arrow_type, "list_size", -1)
+        arrow_type = pa.list_(_replace_views(arrow_type.value_field), list_size)
+    return field.with_type(arrow_type)
 
 
 def move_format_marker(table: pa.Table) -> pa.Table:
