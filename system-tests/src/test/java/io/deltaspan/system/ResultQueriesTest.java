@@ -344,7 +344,7 @@ class ResultQueriesTest {
   void refusesLargeServerExport() {
     cluster
         .run("export", jobs.get("indexed").jobId(), "--server-output=large", "--max-size=1m")
-        .requireFailure(3, "would take about");
+        .requireFailure(5, "would take about");
     cluster.run("server-export", "cancel", "large").requireFailure(2, "no unfinished export");
   }
 

@@ -193,7 +193,10 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
       throws IOException {
     long availableBytes = store.getAvailableBytes();
     boolean exceedsStore = exportBytes - writtenBytes > availableBytes;
-    if (exceedsStore || exportBytes > maxSizeBytes) {
+    boolean exceedsLimit = exportBytes > maxSizeBytes;
+    if (exceedsStore || exceedsLimit) {
+      // Free space may return, whereas waiting never helps against the limit.
+      String prefix = exceedsLimit ? DeltaspanException.JOB_TOO_LARGE_MESSAGE + ": " : "";
       String reason =
           exceedsStore
               ? "%s has room for %s"
@@ -201,8 +204,8 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
               : "its limit is %s, which --max-size raises".formatted(formatLimit(maxSizeBytes));
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
-          "the export %s %s, and %s; select fewer rows with --source, --targets-file, --max-distance or --nearest"
-              .formatted(verb, Admission.formatMebibytes(exportBytes), reason));
+          "%sthe export %s %s, and %s; select fewer rows with --source, --targets-file, --max-distance or --nearest"
+              .formatted(prefix, verb, Admission.formatMebibytes(exportBytes), reason));
     }
   }
 
