@@ -156,3 +156,18 @@ def test_pairs_skip_the_points_that_snap_has_left_without_a_vertex(
     arguments = ["export", result.job_id, "--pairs-file", write_table(tmp_path / "in.csv", pairs)]
     assert_same_table(cluster, tmp_path, result.select_rows(pairs=pairs), arguments)
     assert result.select_rows(pairs=pa.table(pairs)).to_arrow().num_rows == 1
+
+
+class ShortWriter(io.BytesIO):
+    """Like an unbuffered file that a signal interrupts, it takes only a part of each write."""
+
+    def write(self, content):
+        return super().write(content[:7])
+
+
+@pytest.mark.parametrize("file_format", ["csv", "parquet"])
+def test_stream_is_whole_despite_short_writes(result, tmp_path, file_format):
+    for rows in (result.select_rows(), result.select_edge_flows(PAIRS.assign(demand=1))):
+        file = ShortWriter()
+        rows.write_stream(file, file_format=file_format)
+        assert file.getvalue() == rows.export_file(tmp_path / f"rows.{file_format}").read_bytes()

@@ -1,10 +1,12 @@
 """Responses whose status precedes their outcome, from a scripted HTTP server."""
 
 import json
+from contextlib import nullcontext
+from types import SimpleNamespace
 
 import pytest
 from test_blocked_calls import call_with_timeout, server  # noqa: F401
-from test_transport import create_client, create_result, format_stream
+from test_transport import ScriptedHandler, create_client, create_result, format_error, format_stream
 
 import deltaspan
 from deltaspan import bodies, connector
@@ -63,6 +65,32 @@ def test_stops_at_second_exhausted_heap(server, is_streamed):
     failure = format_failure("BUSY", heap_exhausted=True)
     with pytest.raises(deltaspan.InsufficientCapacityError, match="two attempts"):
         fetch_content(create_client(server, failure, failure, WHOLE), is_streamed)
+
+
+@pytest.mark.parametrize(
+    ("failure", "attempt_seconds", "failure_count", "succeeds"),
+    [
+        (b"", 25, 6, True),
+        (b"", 25, 20, False),
+        (format_error(503, "UNAVAILABLE"), 70, 3, True),
+        (format_error(503, "UNAVAILABLE"), 25, 6, False),
+    ],
+)
+def test_counts_only_an_outage_against_the_retry_timeout(
+    server, monkeypatch, failure, attempt_seconds, failure_count, succeeds
+):
+    clock = SimpleNamespace(now=0, monotonic=lambda: clock.now, sleep=lambda _: None)
+
+    def answer_late(handler):
+        clock.now += attempt_seconds
+        handler.do_GET()
+
+    monkeypatch.setattr("deltaspan.transport.time", clock)
+    monkeypatch.setattr(ScriptedHandler, "do_POST", answer_late)
+    server.health = {"request_active": True}
+    client = create_client(server, *[failure] * failure_count, WHOLE)
+    with nullcontext() if succeeds else pytest.raises(deltaspan.UnavailableError):
+        assert fetch_content(client, False).endswith(b"end")
 
 
 def test_does_not_call_node_unreachable_that_answers_probes(server, monkeypatch):

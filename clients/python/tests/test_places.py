@@ -47,6 +47,14 @@ def test_snaps_points_with_ties_to_the_lower_id(client, snapshot):
     assert client.snap_points(derived, table, columns=columns).vertex.tolist() == ["d"]
 
 
+def test_breaks_ties_of_text_ids_by_code_point(client, snapshot_name):
+    ids = ["\uff5e", "\U0001f600"]
+    edges = pd.DataFrame({"source": ids, "target": ids[::-1], "weight": 1})
+    vertices = pd.DataFrame({"vertex": ids, "lon": 1, "lat": 2})
+    snapshot = client.load_snapshot(snapshot_name, edges, directed=True, vertices=vertices)
+    assert client.snap_points(snapshot, vertices[["lon", "lat"]]).vertex.tolist() == [min(ids)] * 2
+
+
 def test_result_for_a_polars_table_can_be_printed_and_filtered(client, snapshot):
     texts = ["near", "far"]
     points = pl.DataFrame(

@@ -57,7 +57,7 @@ class Client(BackupMethods, ExportMethods, TokenMethods):
     Args:
         config: The cluster's ``client.json`` or its content. The default is
             ``$DELTASPAN_CONFIG``, or else ``~/.deltaspan/client.json``.
-        retry_timeout: Seconds from a request's first failed attempt to ``UnavailableError``.
+        retry_timeout: Seconds without a node that works on a request until ``UnavailableError``.
         busy_timeout: Seconds from a request's first refusal to ``BusyError``.
         show_progress: Whether to draw progress bars; by default on a terminal and in a notebook.
     """

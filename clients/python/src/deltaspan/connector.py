@@ -83,6 +83,10 @@ class Request:
         return self.changes_catalog or bool(_ACTION_PATH.match(self.path))
 
     @property
+    def allows_duplicate(self) -> bool:
+        return not self.has_side_effect or "/server-export?" in self.path
+
+    @property
     def socket_timeout(self) -> float:
         """The longest silence of a live node, which may read graph data or receive the body."""
         is_control = self.changes_catalog or not (self.body or _DATA_READ_PATH.match(self.path))
@@ -93,7 +97,7 @@ class Request:
     @property
     def stall_timeout(self) -> float:
         """The inactivity after which the request is duplicated."""
-        if self.has_side_effect and "/server-export?" not in self.path:
+        if not self.allows_duplicate:
             return math.inf  # Its socket timeout is short.
         is_upload = self.path.startswith("/v1/uploads")
         return _TRANSFER_STALL_TIMEOUT_SECONDS if is_upload else _STALL_TIMEOUT_SECONDS

@@ -14,6 +14,7 @@ import pandas as pd
 from deltaspan.connector import Request
 from deltaspan.errors import InvalidInputError
 from deltaspan.inputs import ArrowStream
+from deltaspan.outputs import write_fully
 from deltaspan.parts import PartFiles
 from deltaspan.rows import Rows
 from deltaspan.session import Session
@@ -54,7 +55,8 @@ class FlowRows(Rows):
         yield decode_piece(b"".join(self._stream_table(export)))
 
     def _write_stream(self, export: Mapping[str, Any], file: IO[bytes]) -> None:
-        file.writelines(self._stream_table(export))
+        for block in self._stream_table(export):
+            write_fully(file, block)
 
     def _stream_table(self, export: Mapping[str, Any]) -> Generator[bytes, None, None]:
         fields = {

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import errno
+import io
 import os
 import re
 import stat
@@ -41,6 +42,18 @@ def select_format(path: Path, file_format: FileFormat | None) -> FileFormat:
     if suffix not in _FORMAT_BY_SUFFIX and _EXTENSION.fullmatch(suffix):
         raise InvalidInputError(f"{message}; end the name in .csv or .parquet, or pass file_format")
     return _FORMAT_BY_SUFFIX.get(suffix, "csv")
+
+
+def write_fully(file: IO[bytes], content: bytes | memoryview) -> None:
+    """An unbuffered file may take only a part of ``content``, as after a signal."""
+    remaining = content
+    while len(remaining) > 0:
+        written_size: int | None = file.write(remaining)
+        if written_size is None and not isinstance(file, io.RawIOBase):
+            return  # Some file-like objects, such as those of paramiko, return no count.
+        if not written_size:
+            raise BlockingIOError(errno.EAGAIN, "file accepts no more bytes; pass a blocking file")
+        remaining = memoryview(remaining)[written_size:]
 
 
 @contextmanager

@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 from deltaspan.connector import MAX_CONNECTION_COUNT
 from deltaspan.errors import InvalidInputError
 from deltaspan.exports import CellPieces, ExportPlan, ServerExport
-from deltaspan.outputs import FileFormat, open_output, select_format
+from deltaspan.outputs import FileFormat, open_output, select_format, write_fully
 from deltaspan.parallel import map_in_order
 from deltaspan.parts import parse_path
 from deltaspan.session import POLL_MILLIS, Session
@@ -162,7 +162,7 @@ class Rows:
         with closing(self._fetch_pieces(export, bytes)) as pieces:
             for index, content in enumerate(pieces):
                 header_size = 0 if index == 0 else content.index(b"\n") + 1
-                file.write(memoryview(content)[header_size:])
+                write_fully(file, memoryview(content)[header_size:])
 
     def _write_stream(self, export: Mapping[str, Any], file: IO[bytes]) -> None:
         """Joining Parquet pieces means rewriting their footers, which is left to one node."""
@@ -171,7 +171,8 @@ class Rows:
             request = replace(request, on_progress=lambda _: bar.update(0))
             with closing(self._session.transport.stream_response(request)) as blocks:
                 for block in blocks:
-                    bar.update(file.write(block))
+                    write_fully(file, block)
+                    bar.update(len(block))
 
     def _create_export(self, file_format: FileFormat, verbatim_ids: bool = False) -> dict[str, Any]:
         export = {**self._filters, "format": file_format, "verbatim_ids": verbatim_ids}

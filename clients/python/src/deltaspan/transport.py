@@ -62,12 +62,12 @@ _EXTENSION_FACTOR = 3
 _MAX_EXTENDED_LIFETIME_SECONDS = 660
 _DEADLINE_HEADER = "Deltaspan-Deadline"
 _TLS_ALERT_PREFIX = "\x15\x03"
-# So many repetitions of a stream may skip known bytes without that time counting as an outage.
+# So many repetitions may skip known bytes, or work for long, without counting as an outage.
 _MAX_UNTIMED_REPETITIONS = 10
 # The first exhausted heap may be another request's fault, but a second one hardly is.
 _MAX_HEAP_EXHAUSTION_COUNT = 2
-_MIN_LONG_ATTEMPT_SECONDS = 30
-_MAX_RESTART_COUNT = 2
+# Exceeds the time for which a node waits for a leader.
+_MAX_REFUSAL_SECONDS = 30
 _CHANGED_STREAM_MESSAGE = (
     "a repeated export differs from the bytes received before, as after an upgrade; export again"
 )
@@ -138,10 +138,10 @@ class _Attempts:
                 " at once, or raise the memory per node"
             ) from None
 
-    def record_lost_attempt(self) -> None:
-        """A node that has worked on a read for long shows that an earlier outage had ended."""
-        is_long = time.monotonic() - self.send_time > _MIN_LONG_ATTEMPT_SECONDS
-        if is_long and self.restart_count < _MAX_RESTART_COUNT:
+    def record_duration(self, max_outage_seconds: float) -> None:
+        """An attempt that outlasts any during an outage shows that an earlier one had ended."""
+        is_long = time.monotonic() - self.send_time > max_outage_seconds
+        if is_long and self.restart_count < _MAX_UNTIMED_REPETITIONS:
             self.restart_count += 1
             self.first_failure_time = None
 
@@ -261,7 +261,7 @@ class Transport:
             if time.monotonic() >= request.deadline:
                 raise DeadlineExceededError(attempts.node_error or "no node answered in time")
             address = self._select_address(attempts, preferred, rotation + attempts.busy_count)
-            attempts.send_time = math.inf if request.has_side_effect else time.monotonic()
+            attempts.send_time = time.monotonic() if request.allows_duplicate else math.inf
             try:
                 response = self._send_attempt(address, request, attempts)
                 error = None if response.status < 300 else _read_error(response)
@@ -307,6 +307,7 @@ class Transport:
             attempts.may_have_executed = True
             attempts.node_error = f"the cluster is unavailable: {error.message}"
             if not attempts.extend_lifetime(error):
+                attempts.record_duration(_MAX_REFUSAL_SECONDS)
                 self._record_failure(attempts, address, attempts.node_error)
         else:
             raise create_error(error.code, error.message) from None
@@ -366,7 +367,8 @@ class Transport:
         if isinstance(error, LateResponseError):
             attempts.node_error = f"the cluster is unavailable: {error}"
         else:
-            attempts.record_lost_attempt()
+            # A silent node is left after one probe, whose connection and response each time out.
+            attempts.record_duration(2 * attempts.probe_timeout + 2)
         message = (
             attempts.revision_error
             or f"no node of the cluster is reachable ({address}: {rejection or error})"

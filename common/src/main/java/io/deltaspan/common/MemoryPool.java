@@ -61,6 +61,7 @@ public final class MemoryPool {
   private long reservationCount;
   private volatile long responseBytes;
   private volatile long stageBytes;
+  private volatile int reclaimingCount;
 
   /** {@code purpose} completes "memory for" in a refusal. */
   public MemoryPool(long capacityBytes, String purpose) {
@@ -120,11 +121,17 @@ public final class MemoryPool {
    * {@code timeout}, or longer while some are exact.
    */
   public StageReservation reserveForStage(long sizeBytes, Duration timeout) {
+    return reserveForStage(sizeBytes, timeout, Duration.ZERO);
+  }
+
+  /** First reclaims the responses that hold a part of the share, for up to {@code reclaimTimeout}. */
+  public StageReservation reserveForStage(long sizeBytes, Duration timeout, Duration reclaimTimeout) {
     lock.lock();
     try {
       addStageBytes(sizeBytes);
-      long startNanos = System.nanoTime();
       try {
+        reclaimResponses(reclaimTimeout);
+        long startNanos = System.nanoTime();
         while (reservedBytes > getLimitBytes()) {
           Duration limit = exactBytes > 0 ? EXACT_RELEASE_TIMEOUT : timeout;
           if (changed.awaitNanos(limit.toNanos() - (System.nanoTime() - startNanos)) <= 0) {
@@ -140,6 +147,23 @@ public final class MemoryPool {
     } finally {
       lock.unlock();
     }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  private void reclaimResponses(Duration timeout) throws InterruptedException {
+    for (long nanos = timeout.toNanos(); nanos > 0 && responseBytes > getUnclaimedBytes(); ) {
+      reclaimingCount++;
+      try {
+        nanos = changed.awaitNanos(nanos);
+      } finally {
+        reclaimingCount--;
+      }
+    }
+  }
+
+  /** Returns whether a stage waits for the reads to give up their responses' memory. */
+  public boolean isReclaimingResponses() {
+    return reclaimingCount > 0;
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate")

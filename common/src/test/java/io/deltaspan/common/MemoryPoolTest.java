@@ -107,6 +107,20 @@ class MemoryPoolTest {
   }
 
   @Test
+  void reclaimsTheResponsesThatHoldTheShareOfAStage() {
+    MemoryPool.Reservation response = pool.reserveBytes(MemoryPool.Kind.RESPONSE, 250, Duration.ZERO);
+    var stage =
+        CompletableFuture.supplyAsync(
+            () -> pool.reserveForStage(1000, Duration.ZERO, Duration.ofMinutes(5)));
+    while (!pool.isReclaimingResponses() && !stage.isDone()) {
+      Thread.yield();
+    }
+    response.close();
+    assertThat(stage.join().usableBytes()).isEqualTo(1000);
+    assertThat(pool.isReclaimingResponses()).isFalse();
+  }
+
+  @Test
   void grantsAWaitingReservationAtTheNextRelease() {
     MemoryPool.Reservation first = pool.reserveBytes(1000, Duration.ZERO);
     var second = CompletableFuture.supplyAsync(() -> pool.reserveBytes(600, Duration.ofMinutes(1)));

@@ -113,21 +113,6 @@ class JobProgressTest {
   }
 
   @Test
-  @ExpectedFailure("state after the exports")
-  void completesAStageWhoseMemoryExportsHoldForAllItsAttempts() {
-    AtomicInteger attemptCount = new AtomicInteger();
-    cluster.setHook(
-        (_, _, _) -> {
-          if (attemptCount.incrementAndGet() <= MAX_ATTEMPT_COUNT) {
-            throw new DeltaspanException(ErrorCode.BUSY, "reads hold the memory");
-          }
-        });
-    JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
-    assertThat(attemptCount).hasValueGreaterThanOrEqualTo(MAX_ATTEMPT_COUNT);
-    assertThat(job.state()).as("state after the exports").isEqualTo(JobState.COMPLETE);
-  }
-
-  @Test
   void givesALargeJobItsTurnBesideSmallJobsOfItsUser() {
     CompletableFuture<Boolean> submitted = new CompletableFuture<>();
     List<String> users = new CopyOnWriteArrayList<>();

@@ -38,6 +38,11 @@ public final class NodeStageDriver implements StageDriver {
   /** How long a stage waits for other jobs' tasks to leave its share of the memory. */
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(2);
 
+  /** From this attempt on, a job takes its memory from downloads, which their clients resume. */
+  private static final int RECLAIMING_ATTEMPT = 10;
+
+  private static final Duration RECLAIM_TIMEOUT = Duration.ofSeconds(10);
+
   private final long memoryBytes;
   private final TaskExecutor executor;
   private final NettyEndpoint endpoint;
@@ -160,12 +165,14 @@ public final class NodeStageDriver implements StageDriver {
                         Collections.nCopies(record.threadCount(), record.node().machine()).stream())
                 .toList(),
             abortCheck -> gate.yieldToHigherPriority(priority, abortCheck));
+    Duration reclaimTimeout =
+        assignment.job().attemptCount() >= RECLAIMING_ATTEMPT ? RECLAIM_TIMEOUT : Duration.ZERO;
     threads.execute(
         () -> {
           Runnable endPriority = gate.registerStage(priority);
           execution.addFailureListener(endPriority);
           try (MemoryPool.StageReservation share =
-              executor.getMemory().reserveForStage(budgetBytes, MEMORY_TIMEOUT)) {
+              executor.getMemory().reserveForStage(budgetBytes, MEMORY_TIMEOUT, reclaimTimeout)) {
             execution.setBudget(
                 share.usableBytes() >> type.countBudgetHalvings(assignment.plan()),
                 share.usableBytes() < budgetBytes);

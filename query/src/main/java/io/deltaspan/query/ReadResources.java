@@ -10,6 +10,7 @@ import io.deltaspan.runtime.TaskExecutor;
 import java.io.Closeable;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -118,6 +119,25 @@ public record ReadResources(
               }
             });
     var _ = result.whenComplete((_, _) -> waiter.interrupt());
+    return result;
+  }
+
+  /**
+   * Like {@link #submitRead}. {@code function} often runs its argument, which lets shorter tasks
+   * pass, and throws once the result is cancelled.
+   */
+  public <T> CompletableFuture<T> submitYieldingRead(
+      TaskExecutor.Queue queue, long sizeBytes, Function<Runnable, T> function) {
+    AtomicBoolean isDone = new AtomicBoolean();
+    Runnable yieldPoint =
+        () -> {
+          queue.yieldThread();
+          if (isDone.get()) {
+            throw new CancellationException("the read was abandoned");
+          }
+        };
+    CompletableFuture<T> result = submitRead(queue, sizeBytes, () -> function.apply(yieldPoint));
+    var _ = result.whenComplete((_, _) -> isDone.set(true));
     return result;
   }
 

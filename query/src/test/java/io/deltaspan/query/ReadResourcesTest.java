@@ -17,7 +17,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -44,6 +46,30 @@ class ReadResourcesTest {
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.BUSY));
     first.close();
     resources.reserveResponse(1).close();
+  }
+
+  @Test
+  void letsAShortTaskPassAYieldingReadAndStopsItOnceCancelled() throws Exception {
+    CountDownLatch started = new CountDownLatch(1);
+    CountDownLatch stopped = new CountDownLatch(1);
+    var read =
+        resources.submitYieldingRead(
+            resources.tables(),
+            0,
+            yieldPoint -> {
+              started.countDown();
+              try {
+                while (true) {
+                  yieldPoint.run();
+                }
+              } finally {
+                stopped.countDown();
+              }
+            });
+    started.await();
+    assertThat(resources.exports().submitTask(0, () -> 7).get(1, TimeUnit.MINUTES)).isEqualTo(7);
+    read.cancel(false);
+    assertThat(stopped.await(1, TimeUnit.MINUTES)).isTrue();
   }
 
   @Test

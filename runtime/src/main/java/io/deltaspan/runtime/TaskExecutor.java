@@ -209,6 +209,11 @@ public final class TaskExecutor implements AutoCloseable {
       return addEntry(urgentEntries, MemoryPool.Kind.CLAMPED, memoryBytes, function);
     }
 
+    /** See {@link TaskExecutor#yieldThread}. */
+    public void yieldThread() {
+      TaskExecutor.this.yieldThread();
+    }
+
     /** Drops cancelled tasks, and returns the entries of which the first is the next to start. */
     private Deque<Entry<?>> getEntries() {
       for (Deque<Entry<?>> candidates : List.of(urgentEntries, entries)) {

@@ -4,7 +4,6 @@ import static io.deltaspan.client.HttpCall.CONTROL_TIMEOUT;
 import static io.deltaspan.client.HttpCall.DATA_TIMEOUT;
 
 import io.deltaspan.api.AuditEvent;
-import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.ClusterRecovery;
@@ -44,7 +43,6 @@ import io.deltaspan.common.Json;
 import io.deltaspan.common.Paging;
 import io.deltaspan.common.Priority;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -78,6 +76,9 @@ public final class DeltaspanClient {
   private static final long MAX_EXPORT_MEMORY_BYTES = 256L << 20;
 
   private static final int PAGE_SIZE = 1000;
+
+  /** A node holds the vertex ids of a whole request, and a text id may have 1,024 bytes. */
+  private static final int TEXT_SNAP_BATCH_SIZE = 10_000;
 
   private final FailoverTransport transport;
 
@@ -362,18 +363,31 @@ public final class DeltaspanClient {
       OutputStream output,
       ProgressListener listener)
       throws IOException {
-    String query = "/flows?" + encodeQuery(request) + encodeList("columns", request.columns());
-    BodyLimit.DEMANDS.checkSize(demands.length);
-    HttpCall.Body body =
-        new HttpCall.Body(
-            "application/octet-stream", demands.length, false, content -> content.write(demands));
-    // Only a whole table is written, so a repeated attempt does not affect the output.
-    ReportingReader<byte[]> reader =
-        new ReportingReader<>(InputStream::readAllBytes, "flows", listener);
-    output.write(
-        transport.send(
-            new HttpCall<>("POST", getJobPath(jobId) + query, body, null, DATA_TIMEOUT, reader)));
-    output.flush();
+    new FlowDownloader(transport, listener)
+        .download(getFlowPath(jobId, request), demands.length, body -> body.write(demands), output);
+  }
+
+  /** Reads the demands from a file, a pipe or {@code -}, without holding them in memory. */
+  public void exportFlows(
+      String jobId,
+      FlowRequest request,
+      Path demandFile,
+      OutputStream output,
+      ProgressListener listener)
+      throws IOException {
+    try (InputSource demands = InputSource.open(demandFile)) {
+      long sizeBytes = demands.getSizeBytes();
+      new FlowDownloader(transport, listener)
+          .download(
+              getFlowPath(jobId, request),
+              sizeBytes,
+              body -> demands.copyRange(0, sizeBytes, body),
+              output);
+    }
+  }
+
+  private static String getFlowPath(String jobId, FlowRequest request) {
+    return getJobPath(jobId) + "/flows?" + encodeQuery(request) + encodeList("columns", request.columns());
   }
 
   /**
@@ -504,19 +518,17 @@ public final class DeltaspanClient {
   /** Returns the nearest vertex of each of any number of points, in their order. */
   public List<SnappedPoints.Point> snapPoints(
       String snapshotName, SnapRequest request, ProgressListener listener) {
-    String path =
-        "/v1/snapshots/"
-            + encode(snapshotName)
-            + "/snap?snapshot_id="
-            + getSnapshot(snapshotName).snapshotId();
+    Snapshot snapshot = getSnapshot(snapshotName);
+    String path = "/v1/snapshots/" + encode(snapshotName) + "/snap?snapshot_id=" + snapshot.snapshotId();
+    int batchSize = snapshot.idType().equals("text") ? TEXT_SNAP_BATCH_SIZE : SnapRequest.MAX_POINT_COUNT;
     List<SnappedPoints.Point> points = new ArrayList<>();
     for (int start = 0, count = request.longitudes().size();
         start < count;
-        start += SnapRequest.MAX_POINT_COUNT) {
+        start += batchSize) {
       double fraction = (double) start / count;
       ProgressListener batchListener = (phase, _) -> listener.reportProgress(phase, fraction);
       listener.reportProgress("snap", fraction);
-      int end = Math.min(count, start + SnapRequest.MAX_POINT_COUNT);
+      int end = Math.min(count, start + batchSize);
       SnapRequest batch =
           new SnapRequest(
               request.longitudes().subList(start, end),
@@ -647,7 +659,7 @@ public final class DeltaspanClient {
   }
 
   private static String encodeList(String name, List<String> entries) {
-    return entries.isEmpty() ? "" : "&" + name + "=" + encode(String.join(",", entries));
+    return entries.isEmpty() ? "" : "&" + name + "=" + encode(Json.toTree(entries).toString());
   }
 
   /** Encodes the scalar fields of a record. */

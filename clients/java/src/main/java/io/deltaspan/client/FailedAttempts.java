@@ -17,8 +17,8 @@ final class FailedAttempts {
   /** The first exhausted heap may be another request's fault, but a second one hardly is. */
   private static final int MAX_HEAP_EXHAUSTION_COUNT = 2;
 
-  private static final int MAX_RESTART_COUNT = 2;
-  private static final Duration MIN_LONG_ATTEMPT_DURATION = Duration.ofSeconds(30);
+  /** Bounds the attempts of a call that a proxy, for example, always cuts off. */
+  private static final int MAX_RESTART_COUNT = 10;
 
   private final List<String> listeningAddresses = new ArrayList<>();
   private @Nullable Long firstFailureNanos;
@@ -42,9 +42,9 @@ final class FailedAttempts {
     }
   }
 
-  /** A node that has worked on the call for long shows that an earlier outage had ended. */
-  void recordLostAttempt(Duration duration) {
-    if (duration.compareTo(MIN_LONG_ATTEMPT_DURATION) > 0 && restartCount++ < MAX_RESTART_COUNT) {
+  /** Records that a node has worked on the call for long, so that an earlier outage had ended. */
+  void recordLongAttempt() {
+    if (restartCount++ < MAX_RESTART_COUNT) {
       firstFailureNanos = null;
     }
   }

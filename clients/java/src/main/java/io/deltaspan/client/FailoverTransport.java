@@ -5,6 +5,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.RecoveryWait;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -26,6 +27,9 @@ final class FailoverTransport {
 
   /** A new client does not know which addresses are silent, so it leaves the first ones sooner. */
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofMillis(400);
+
+  /** Exceeds the time for which a node waits for a leader. */
+  private static final Duration MAX_REFUSAL_DURATION = Duration.ofSeconds(30);
 
   private static final int MAX_SHORT_ATTEMPT_COUNT = 2;
   private static final long MAX_BACKOFF_MILLIS = 500;
@@ -104,6 +108,7 @@ final class FailoverTransport {
         Duration contactTimeout =
             !hasReachedCluster && shortAttemptCount-- > 0 ? FIRST_CONTACT_TIMEOUT : probeTimeout;
         long startNanos = System.nanoTime();
+        Duration maxOutageDuration = MAX_REFUSAL_DURATION;
         try {
           Long leaderMillis =
               call.changesCatalog() ? connector.fetchLeaderMillis(address, contactTimeout) : null;
@@ -155,9 +160,15 @@ final class FailoverTransport {
           attempts.recordNodeError(failure);
         } catch (IOException failure) {
           attempts.recordNetworkError(address, failure);
-          if (!call.changesCatalog() && !(failure instanceof NodeConnector.LateResponseException)) {
-            attempts.recordLostAttempt(Duration.ofNanos(System.nanoTime() - startNanos));
-          }
+          // A silent node is left after one probe, whose connection and response each time out.
+          maxOutageDuration =
+              failure instanceof NodeConnector.LateResponseException
+                  ? ChronoUnit.FOREVER.getDuration()
+                  : probeTimeout.multipliedBy(2).plusSeconds(2);
+        }
+        if (call.allowsDuplicate()
+            && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(maxOutageDuration) > 0) {
+          attempts.recordLongAttempt();
         }
         failureNanosByAddress.put(address, System.nanoTime());
         mayHaveRoom |= preferredAddresses.contains(address);

@@ -43,7 +43,7 @@ record HttpCall<T>(
    * upload is not, since a full queue or disk does not clear in seconds.
    */
   Duration getBusyTimeout() {
-    return idempotencyKey != null || (body != null && body.streamed())
+    return idempotencyKey != null || (body != null && body.streamed() && !path.contains("/flows?"))
         ? Duration.ZERO
         : readTimeout;
   }

@@ -12,12 +12,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -113,6 +116,51 @@ class ResponseEventsTest {
     try (StubNode node = new StubNode(handler)) {
       assertThatThrownBy(() -> exportFlows(node)).hasFieldOrPropertyWithValue("code", expectedCode);
       assertThat(requestCount).hasValue(expectedRequestCount);
+    }
+  }
+
+  @Test
+  void streamsALargeFileOfDemandsAgainAfterBusy(@TempDir Path directory) throws IOException {
+    Path demands = Files.write(directory.resolve("demands"), new byte[9 << 20]);
+    StubNode.Handler handler =
+        exchange -> {
+          reports.add("bytes: " + exchange.getRequestBody().readAllBytes().length);
+          if (reports.size() == 1) {
+            StubNode.sendError(exchange, ErrorCode.BUSY);
+          } else {
+            StubNode.sendJson(exchange, 200, 7);
+          }
+        };
+    try (StubNode node = new StubNode(handler)) {
+      ByteArrayOutputStream table = new ByteArrayOutputStream();
+      StubNode.createClient(node.getAddress())
+          .exportFlows("job-1", new FlowRequest("", "csv"), demands, table, ProgressListener.NONE);
+      assertThat(table.toString(StandardCharsets.UTF_8)).isEqualTo("7");
+      assertThat(reports).containsExactly("bytes: 9437184", "bytes: 9437184");
+    }
+  }
+
+  /** The second attempt outlasts both the retry timeout and the probe of a silent node. */
+  @Test
+  void doesNotCountALongAttemptAsAnOutage() throws IOException {
+    StubNode.Handler handler =
+        exchange -> {
+          try (OutputStream output = startEvents(exchange)) {
+            for (int count = 0; requestCount.get() == 2 && count < 24; count++) {
+              output.write(ResponseEvent.ofProgress(0).encodeLine());
+              output.flush();
+              Thread.sleep(500);
+            }
+            if (requestCount.get() > 2) {
+              writeLastPart(output);
+            }
+          }
+        };
+    try (StubNode node = new StubNode(handler)) {
+      ClientConfig config = new ClientConfig(List.of(node.getAddress()), "token", null);
+      HttpCall<byte[]> call = HttpCall.createEmpty("GET", "/v1/plan");
+      assertThat(new FailoverTransport(config, Duration.ofSeconds(10), "user").send(call))
+          .hasSize(4);
     }
   }
 

@@ -4,6 +4,7 @@ import io.deltaspan.api.SnapRequest;
 import io.deltaspan.api.SnappedPoints;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.PartSource;
@@ -18,9 +19,12 @@ import io.deltaspan.query.artifact.ArtifactReader;
 import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.query.result.VertexResolver;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.tables.rows.EndpointColumns;
 import io.deltaspan.transport.rpc.RpcMethod;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -47,6 +51,7 @@ public final class SnapQuery {
 
   private static final int BYTES_PER_POINT = 400;
   private static final int BYTES_PER_VERTEX = 64;
+  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(10);
 
   /**
    * {@code points} has a longitude code, a latitude code and the bits of a haversine limit for
@@ -80,10 +85,10 @@ public final class SnapQuery {
         replicaNodes.registerService(
             RpcMethod.forJson("query.snap", Lookup.class, Response.class),
             lookup ->
-                resources.submitRead(
+                resources.submitYieldingRead(
                     resources.tables(),
-                    (long) BYTES_PER_VERTEX * lookup.ownedCount,
-                    () -> searchCell(lookup)));
+                    (long) BYTES_PER_VERTEX * lookup.ownedCount
+ + estimatePendingBytes(lookup.textIds) * (lookup.points.length / 3), yieldPoint -> searchCell(lookup, yieldPoint)));
   }
 
   public SnappedPoints snapPoints(
@@ -93,8 +98,8 @@ public final class SnapQuery {
         Objects.requireNonNullElse(request.maxSnapDistance(), Double.POSITIVE_INFINITY);
     requireInput(maxMeters >= 0, "max_snap_distance must not be negative, but is " + maxMeters);
     SnapshotRecord snapshot = control.getSnapshot(snapshotName).requireId(snapshotId);
-    try (var _ = resources.reserveResponse((long) BYTES_PER_POINT * points.length)) {
-      return new Search(snapshot, points, maxMeters).findVertices();
+    try (var memory = resources.reserveResponse((long) BYTES_PER_POINT * points.length)) {
+      return new Search(snapshot, points, maxMeters, memory).findVertices();
     } catch (DeltaspanException failure) {
       if (failure.getCode() == ErrorCode.DATA_LOST) {
         // The snapshot may have been deleted meanwhile.
@@ -137,7 +142,7 @@ public final class SnapQuery {
     }
   }
 
-  private Response searchCell(Lookup lookup) {
+  private Response searchCell(Lookup lookup, Runnable yieldPoint) {
     PartSource parts = artifacts.openArtifact(lookup.artifactId);
     CellPoints cell =
         parts.getComposed(
@@ -150,6 +155,7 @@ public final class SnapQuery {
     int count = lookup.points.length / 3;
     Response response = new Response(new String[count], new long[count]);
     for (int index = 0; index < count; index++) {
+      yieldPoint.run();
       CellPoints.Nearest nearest =
           cell.findNearest(
               new SpherePoint(lookup.points[3 * index], lookup.points[3 * index + 1]),
@@ -175,8 +181,16 @@ public final class SnapQuery {
     return vertex -> Long.toString(ids[vertex]);
   }
 
+  /** Text ids are ordered by their code points, which UTF-8 keeps and UTF-16 does not. */
   private static Comparator<String> createOrder(@Nullable TextIds textIds) {
-    return textIds == null ? Comparator.comparingLong(Long::parseLong) : Comparator.naturalOrder();
+    return textIds == null
+        ? Comparator.comparingLong(Long::parseLong)
+        : Comparator.comparing(id -> id.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+  }
+
+  /** Returns the memory of one point in a lookup, whose id is a string and JSON on its way. */
+  private static long estimatePendingBytes(@Nullable TextIds textIds) {
+    return textIds == null ? 128 : 4L * EndpointColumns.MAX_NAME_BYTES;
   }
 
   /** One request, on the node that has received it. */
@@ -188,12 +202,19 @@ public final class SnapQuery {
     private final @Nullable String[] vertices;
     private final double[] haversines;
     private final SortedMap<Integer, IntArrayList> pendingByCell = new TreeMap<>();
+    private final MemoryPool.Reservation memory;
+    private final int maxPendingCount;
     private int pendingCount;
 
-    Search(SnapshotRecord snapshot, SpherePoint[] points, double maxMeters) {
+    /** The memory of the characters of {@link #vertices}. */
+    private long idBytes;
+
+    Search(SnapshotRecord snapshot, SpherePoint[] points, double maxMeters, MemoryPool.Reservation memory) {
       artifactId = snapshot.load().artifactId();
       detail = LoadDetail.decode(snapshot);
       detail.columns().requireCoordinates();
+      this.memory = memory;
+      maxPendingCount = resources.fitWindow(estimatePendingBytes(detail.textIds()), MAX_PENDING_COUNT);
       this.points = points;
       this.maxMeters = maxMeters;
       vertices = new String[points.length];
@@ -230,7 +251,7 @@ public final class SnapQuery {
                   return haversines[point];
                 });
           }
-          if (pendingCount >= MAX_PENDING_COUNT || point == order[order.length - 1]) {
+          if (pendingCount >= maxPendingCount || point == order[order.length - 1]) {
             searchPendingCells();
           }
         }
@@ -261,7 +282,22 @@ public final class SnapQuery {
           .toList();
     }
 
+    private void reserveMemory() {
+      long sizeBytes =
+          (long) BYTES_PER_POINT * points.length + idBytes + estimatePendingBytes(detail.textIds()) * pendingCount;
+      long maxIdBytes = 2 * resources.requestBytes();
+      // Without long ids, the limit on the points bounds the request.
+      if (idBytes > maxIdBytes) {
+        throw new DeltaspanException(
+            ErrorCode.INSUFFICIENT_CAPACITY,
+            "the vertex ids of %d points need more than %d MiB, an eighth of this node's memory; send fewer points at once"
+                .formatted(points.length, maxIdBytes >> 20));
+      }
+      memory.resize(sizeBytes, MEMORY_TIMEOUT);
+    }
+
     private void searchPendingCells() {
+      reserveMemory();
       List<Request<Lookup>> requests = new ArrayList<>();
       List<IntList> pointsOfRequest = new ArrayList<>();
       pendingByCell.forEach(
@@ -305,10 +341,16 @@ public final class SnapQuery {
         if (haversine < haversines[point]
             || (haversine == haversines[point]
                 && order.compare(response.vertices[index], vertices[point]) < 0)) {
+          idBytes += measureId(response.vertices[index]) - measureId(vertices[point]);
           vertices[point] = response.vertices[index];
           haversines[point] = haversine;
         }
       }
+    }
+
+    /** A string takes one byte per character if all are in Latin-1, and otherwise two. */
+    private static int measureId(@Nullable String id) {
+      return id == null ? 0 : id.length() * (id.chars().allMatch(value -> value < 256) ? 1 : 2);
     }
 
     private SnappedPoints.Point describePoint(int point) {

@@ -19,6 +19,7 @@ import io.deltaspan.api.PruneRequest;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SnapshotQuery;
 import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobRecord;
@@ -210,8 +211,18 @@ public record ApiRoutes(
             Stream.concat(types.types().stream().flatMap(this::declareSubmission), routes.stream())
                 .map(route -> pinJob(route, cache, Job.class)),
             results.listRoutes().stream()
+                .map(this::yieldMemoryToJobs)
                 .map(route -> pinJob(route, cache, ResultCatalog.Result.class)))
         .toList();
+  }
+
+  private Route yieldMemoryToJobs(Route route) {
+    MemoryPool memory = results.jobRows().getResources().memory();
+    return route.withHandler(
+        (request, body) -> {
+          request.getLongRead().setReclaimCheck(memory::isReclaimingResponses);
+          return route.handler().handleRequest(request, body);
+        });
   }
 
   /**

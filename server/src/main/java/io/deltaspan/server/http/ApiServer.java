@@ -174,10 +174,7 @@ public final class ApiServer {
             route, request, new DeltaspanException(ErrorCode.UNAVAILABLE, failure.toString()));
       }
     } catch (RuntimeException | OutOfMemoryError failure) {
-      DeltaspanException error =
-          longRead.checkHeapExhausted(failure)
-              ? LongRead.createHeapRefusal()
-              : DeltaspanException.from(failure);
+      DeltaspanException error = longRead.describeFailure(failure);
       errorCode = error.getCode();
       if (errorCode == ErrorCode.INTERNAL && !(failure instanceof UncheckedIOException)) {
         LOG.error("{} failed", exchange.getHead().uri(), failure);

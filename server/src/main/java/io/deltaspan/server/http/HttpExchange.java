@@ -101,6 +101,10 @@ final class HttpExchange implements AutoCloseable {
     return !isComplete && (write == null || write.isSuccess());
   }
 
+  void abortConnection() {
+    connection.abort();
+  }
+
   /** Only a write shows whether a client that has closed its side of the connection has gone. */
   synchronized void probeHalfClosedClient() {
     if (lastWrite == null && supportsChunks() && connection.hasInputEnded()) {

@@ -11,12 +11,13 @@ import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Supervises a request whose duration depends on the graph. Its thread is interrupted when the
- * client has gone or the heap is exhausted. A client that accepts {@link ResponseEvent}s gets them
+ * client has gone, the heap is exhausted or a job reclaims its memory. A client that accepts {@link ResponseEvent}s gets them
  * if the response is slow or streamed, so that it sees a live node, and an error at any time.
  *
  * <p>The request's thread calls the methods, except {@link #superviseRequest}.
@@ -52,6 +53,8 @@ final class LongRead {
   private double progress;
   private boolean isInterruptible;
   private boolean isHeapExhausted;
+  private BooleanSupplier reclaimCheck = () -> false;
+  private boolean isReclaimed;
 
   /** {@code exhaustionCounter} is {@link HeapMonitor#countExhaustions}. */
   LongRead(HttpExchange exchange, LongSupplier exhaustionCounter) {
@@ -95,7 +98,14 @@ final class LongRead {
       return;
     }
     isHeapExhausted |= isInterruptible && exhaustionCounter.getAsLong() != initialExhaustionCount;
-    if (isHeapExhausted || (isInterruptible && !exchange.getChannel().isActive())) {
+    if (isInterruptible && reclaimCheck.getAsBoolean()) {
+      isReclaimed = true;
+      if (!exchange.isWritable()) {
+        // The thread waits for a slow client, and no error could pass the pending content.
+        exchange.abortConnection();
+      }
+    }
+    if (isHeapExhausted || isReclaimed || (isInterruptible && !exchange.getChannel().isActive())) {
       thread.interrupt();
     }
     // A proxy stops forwarding the request's body once the response begins.
@@ -119,16 +129,24 @@ final class LongRead {
     return state == State.UNDECIDED || state == State.EVENTS;
   }
 
-  static DeltaspanException createHeapRefusal() {
+  private static DeltaspanException createHeapRefusal() {
     return new DeltaspanException(ErrorCode.BUSY, "this node is short of memory; retry later");
   }
 
-  /**
-   * Returns whether the heap was exhausted while the request ran, which {@code failure} may show.
-   */
-  synchronized boolean checkHeapExhausted(Throwable failure) {
+  /** Returns the error for the client, which is the cause of an interrupt if there was one. */
+  synchronized DeltaspanException describeFailure(Throwable failure) {
     isHeapExhausted |= DeltaspanException.isOutOfMemory(failure);
-    return isHeapExhausted;
+    if (isHeapExhausted) {
+      return createHeapRefusal();
+    }
+    return isReclaimed
+        ? new DeltaspanException(ErrorCode.BUSY, "a job needs this node's memory; retry later")
+        : DeltaspanException.from(failure);
+  }
+
+  /** Ends the request with {@code BUSY} once {@code check} finds that a job needs its memory. */
+  synchronized void setReclaimCheck(BooleanSupplier check) {
+    reclaimCheck = check;
   }
 
   /** Sets the fraction that the next heartbeat reports. */

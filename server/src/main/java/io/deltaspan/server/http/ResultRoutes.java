@@ -101,7 +101,7 @@ public record ResultRoutes(
                 "exportOnServer",
                 "Starts or resumes an export to the nodes' export directory. Repeat it until the state is complete.")
             .withResponse(ServerExport.class)
-            .withSupervision()
+            .withHeartbeats()
             .serveJson(ServerExportRequest.class, BodyLimit.TARGETS, this::exportOnServer),
         declare(
                 READER,

@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +39,7 @@ class LongReadTest {
   private final CompletableFuture<Object> response = new CompletableFuture<>();
   private final CompletableFuture<Boolean> wasInterrupted = new CompletableFuture<>();
   private final AtomicLong exhaustionCount = new AtomicLong(7);
+  private final AtomicBoolean isReclaiming = new AtomicBoolean();
   private final Socket socket = new Socket();
   private HttpListener server;
 
@@ -65,6 +68,7 @@ class LongReadTest {
 
   private Object awaitResponse(ApiRequest request) {
     request.getLongRead().setProgress(0.25);
+    request.getLongRead().setReclaimCheck(isReclaiming::get);
     started.countDown();
     try {
       return Futures.awaitResult(response);
@@ -132,6 +136,34 @@ class LongReadTest {
     assertThat(readAll())
         .contains("{\"content_bytes\":131072}\n")
         .endsWith("{\"error\":{\"code\":\"DATA_LOST\",\"message\":\"no copy\"}}\n" + LAST_CHUNK);
+  }
+
+  @Test
+  void refusesAReadWhoseMemoryAJobReclaims() throws Exception {
+    sendRequest(false);
+    isReclaiming.set(true);
+    assertThat(readAll()).startsWith("HTTP/1.1 429").contains("a job needs this node's memory");
+  }
+
+  @Test
+  void endsASlowDownloadWhoseMemoryAJobReclaims() throws Exception {
+    CountDownLatch ended = new CountDownLatch(1);
+    response.complete(
+        new Route.StreamedContent(
+            "text/csv",
+            output -> {
+              try {
+                while (true) {
+                  output.write(new byte[1 << 20]);
+                }
+              } finally {
+                ended.countDown();
+              }
+            }));
+    sendRequest(true);
+    readUntil("content_bytes");
+    isReclaiming.set(true);
+    assertThat(ended.await(30, TimeUnit.SECONDS)).isTrue();
   }
 
   @Test
