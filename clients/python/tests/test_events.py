@@ -6,7 +6,13 @@ from types import SimpleNamespace
 
 import pytest
 from test_blocked_calls import call_with_timeout, server  # noqa: F401
-from test_transport import ScriptedHandler, create_client, create_result, format_error, format_stream
+from test_transport import (
+    ScriptedHandler,
+    create_client,
+    create_result,
+    format_error,
+    format_stream,
+)
 
 import deltaspan
 from deltaspan import bodies, connector

@@ -90,7 +90,11 @@ def test_refuses_points_without_numbers(client, snapshot, points, expected_messa
 
 def test_previews_the_vertices(client):
     preview = client.preview_load(
-        EDGES, directed=True, attributes=["km"], vertices=VERTICES, vertex_columns={"vertex": "name"}
+        EDGES,
+        directed=True,
+        attributes=["km"],
+        vertices=VERTICES,
+        vertex_columns={"vertex": "name"},
     )
     assert len(preview.files) == 2
 

@@ -234,7 +234,13 @@ class Load:
         load = {name: value for name, value in self.body.items() if value is not None}
         files = [] if self.server_side else self._files
         excerpts: list[dict[str, Any]] = [
-            {"name": file.name, "size_bytes": file.status.st_size, "change": file.change, "ranges": []} for file in files
+            {
+                "name": file.name,
+                "size_bytes": file.status.st_size,
+                "change": file.change,
+                "ranges": [],
+            }
+            for file in files
         ]
         body: dict[str, Any] = {"load": {**load, "files": []}, "excerpts": excerpts}
         if self.server_side:

@@ -234,7 +234,7 @@ class Transport:
                         checksum = zlib.crc32(block[skipped_size:], checksum)
                         yielded_size, yielded_checksum = position, checksum
                         yield block[skipped_size:]
-                        attempts = _Attempts()
+                        attempts = _Attempts(heap_exhaustion_count=attempts.heap_exhaustion_count)
                 if (position, checksum) != (yielded_size, yielded_checksum):
                     raise ConflictError(_CHANGED_STREAM_MESSAGE)
                 return

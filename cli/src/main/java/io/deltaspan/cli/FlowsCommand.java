@@ -1,6 +1,5 @@
 package io.deltaspan.cli;
 
-import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.FlowRequest;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
@@ -94,12 +93,10 @@ final class FlowsCommand extends BaseCommand implements Runnable {
             geometry || selectedFormat.equals("geojson"),
             allowMissingNewline,
             LocalFile.isPiped(demandFile));
-    byte[] demands =
-        LocalFile.readFile(demandFile, input -> input.readNBytes(BodyLimit.DEMANDS.maxBytes + 1));
     Console console = getConsole();
     ProgressListener listener = console.createProgressListener(jobId);
     DeltaspanClient client = createClient();
     console.writeOutput(
-        outputFile, output -> client.exportFlows(jobId, request, demands, output, listener));
+        outputFile, output -> client.exportFlows(jobId, request, demandFile, output, listener));
   }
 }

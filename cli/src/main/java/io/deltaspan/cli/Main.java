@@ -239,6 +239,13 @@ public final class Main {
 
   private int reportFailure(Exception thrown) {
     DeltaspanException failure = DeltaspanException.from(thrown);
+    // The error of a node has no cause.
+    if (DeltaspanException.isOutOfMemory(failure.getCause())) {
+      failure =
+          new DeltaspanException(
+              ErrorCode.INTERNAL,
+              "this command ran out of memory; give it more, as with DELTASPAN_JAVA_OPTIONS=-Xmx8g");
+    }
     standardError.println("error: " + failure.getMessage());
     if (!(thrown instanceof DeltaspanException)) {
       thrown.printStackTrace(standardError);

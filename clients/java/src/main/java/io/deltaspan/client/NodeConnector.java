@@ -154,6 +154,9 @@ final class NodeConnector {
       switch (failure.getCause()) {
         case IOException networkFailure -> throw networkFailure;
         case UncheckedIOException fileFailure -> throw fileFailure;
+        case OutOfMemoryError exhaustion ->
+            throw new DeltaspanException(
+                ErrorCode.INTERNAL, "this client ran out of memory", exhaustion);
         case null, default -> throw DeltaspanException.from(failure);
       }
     } finally {

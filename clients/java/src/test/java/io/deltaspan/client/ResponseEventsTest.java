@@ -165,6 +165,20 @@ class ResponseEventsTest {
   }
 
   @Test
+  void doesNotBlameANodeForTheClientsHeap() throws IOException {
+    try (StubNode node = new StubNode(exchange -> StubNode.sendJson(exchange, 200, 7))) {
+      HttpCall.ResponseReader<String> reader =
+          _ -> {
+            throw new OutOfMemoryError();
+          };
+      HttpCall<String> call =
+          new HttpCall<>("GET", "/v1/piece", null, null, HttpCall.DATA_TIMEOUT, reader);
+      assertThatThrownBy(() -> createTransport(node).send(call))
+          .hasMessage("this client ran out of memory");
+    }
+  }
+
+  @Test
   void readsASlowPiece() throws IOException {
     StubNode.Handler handler =
         exchange -> {

@@ -41,6 +41,7 @@ public record ResultRoutes(
   List<Route> listRoutes() {
     return List.of(
         SnapRoute.declareRoute(snapping),
+        SnapRoute.declareColumnsRoute(),
         declare(
                 READER,
                 "GET /v1/jobs/{job_id}/distance?source&vertex&[sum]",

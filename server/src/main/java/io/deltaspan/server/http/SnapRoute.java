@@ -1,16 +1,37 @@
 package io.deltaspan.server.http;
 
 import io.deltaspan.api.BodyLimit;
+import io.deltaspan.api.SnapColumns;
 import io.deltaspan.api.SnapRequest;
 import io.deltaspan.api.SnappedPoints;
 import io.deltaspan.common.Role;
 import io.deltaspan.query.snap.SnapQuery;
+import io.deltaspan.tables.schema.PointColumns;
+import java.util.List;
+import java.util.Objects;
 
-/** The request that finds the nearest vertices of points. */
+/** The requests that find the nearest vertices of points. */
 final class SnapRoute {
   private static final int MAX_REQUEST_COUNT = 4;
 
   private SnapRoute() {}
+
+  static Route declareColumnsRoute() {
+    return Route.declare(
+            Role.READER,
+            "POST /v1/snap-columns",
+            "selectSnapColumns",
+            "The columns that the command snap would use in a table of points with this header.")
+        .withResponse(SnapColumns.class)
+        .serveJson(SnapColumns.Request.class, BodyLimit.SMALL, (_, body) -> selectColumns(body));
+  }
+
+  private static SnapColumns selectColumns(SnapColumns.Request request) {
+    PointColumns.Selection selection =
+        PointColumns.selectColumns(Objects.requireNonNullElse(request.header(), List.of()), request.columns());
+    return new SnapColumns(
+        selection.longitude(), selection.latitude(), selection.replaced(), selection.notes());
+  }
 
   static Route declareRoute(SnapQuery query) {
     return Route.declare(

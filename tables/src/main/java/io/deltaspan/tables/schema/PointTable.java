@@ -55,13 +55,7 @@ public final class PointTable {
       TableFormat outputFormat) {
     fileName = path.toString();
     this.outputFormat = outputFormat;
-    ColumnResolver resolver =
-        NamedColumnResolver.create(
-            TableKind.POINTS,
-            columnOption,
-            ValueOptions.withoutWeights(options.keepTotals()),
-            false,
-            () -> false);
+    ColumnResolver resolver = PointColumns.createResolver(columnOption, options.keepTotals());
     List<List<String>> rows = new ArrayList<>();
     LocalTableReader reader = new LocalTableReader(resolver, options, 1, createListener(rows));
     FileLayout layout = reader.readPart(path);
@@ -70,7 +64,7 @@ public final class PointTable {
     boolean isSnapped = SnapOutput.findVertexColumn(layout.header()) >= 0;
     replacedNames = isSnapped ? SnapOutput.NAMES : List.of();
     if (isSnapped) {
-      notes.add(fileName + ": replaced the columns vertex and snap_distance of an earlier snap");
+      notes.add(PointColumns.describeReplacement(fileName));
     }
     if (parquetFile == null) {
       addTextColumns(layout, rows, resolver.getValues().attributes());
@@ -173,19 +167,12 @@ public final class PointTable {
   }
 
   private void validateNames(List<String> names) {
+    PointColumns.validateAddedNames(fileName, names, !replacedNames.isEmpty());
     for (String name : names) {
-      boolean isAdded = SnapOutput.NAMES.contains(name);
-      int maxCount = isAdded && replacedNames.isEmpty() ? 0 : 1;
-      if ((isAdded || outputFormat == TableFormat.PARQUET)
-          && Collections.frequency(names, name) > maxCount) {
+      if (outputFormat == TableFormat.PARQUET && Collections.frequency(names, name) > 1) {
         throw createError(
-            "%s: %s; rename the column"
-                .formatted(
-                    fileName,
-                    (isAdded
-                            ? "snap adds the column %s, which the table already has"
-                            : "two columns have the name %s, which Parquet does not allow")
-                        .formatted(quoteText(name))));
+            "%s: two columns have the name %s, which Parquet does not allow; rename the column"
+                .formatted(fileName, quoteText(name)));
       }
     }
   }
