@@ -124,8 +124,11 @@ public final class MemoryPool {
     return reserveForStage(sizeBytes, timeout, Duration.ZERO);
   }
 
-  /** First reclaims the responses that hold a part of the share, for up to {@code reclaimTimeout}. */
-  public StageReservation reserveForStage(long sizeBytes, Duration timeout, Duration reclaimTimeout) {
+  /**
+   * First reclaims the responses that hold a part of the share, for up to {@code reclaimTimeout}.
+   */
+  public StageReservation reserveForStage(
+      long sizeBytes, Duration timeout, Duration reclaimTimeout) {
     lock.lock();
     try {
       addStageBytes(sizeBytes);

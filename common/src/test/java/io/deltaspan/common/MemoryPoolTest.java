@@ -108,7 +108,8 @@ class MemoryPoolTest {
 
   @Test
   void reclaimsTheResponsesThatHoldTheShareOfAStage() {
-    MemoryPool.Reservation response = pool.reserveBytes(MemoryPool.Kind.RESPONSE, 250, Duration.ZERO);
+    MemoryPool.Reservation response =
+        pool.reserveBytes(MemoryPool.Kind.RESPONSE, 250, Duration.ZERO);
     var stage =
         CompletableFuture.supplyAsync(
             () -> pool.reserveForStage(1000, Duration.ZERO, Duration.ofMinutes(5)));

@@ -205,7 +205,7 @@ class OpenApiTest {
         "POST /v1/snapshots/described-located/snap",
         "{'longitudes': [200], 'latitudes': [0]}");
     callOperation(200, "POST /v1/snap-columns", "{'header': ['lat', 'lon']}");
-    callOperation(400, "POST /v1/snap-columns", "{}");
+    callOperation(400, "POST /v1/snap-columns", "{'header': []}");
     getBody("/v1/jobs?state=complete&limit=2");
     getBody(search + "/trace");
     getBody(search + "/distance?source=0&vertex=2");

@@ -387,7 +387,10 @@ public final class DeltaspanClient {
   }
 
   private static String getFlowPath(String jobId, FlowRequest request) {
-    return getJobPath(jobId) + "/flows?" + encodeQuery(request) + encodeList("columns", request.columns());
+    return getJobPath(jobId)
+        + "/flows?"
+        + encodeQuery(request)
+        + encodeList("columns", request.columns());
   }
 
   /**
@@ -519,12 +522,12 @@ public final class DeltaspanClient {
   public List<SnappedPoints.Point> snapPoints(
       String snapshotName, SnapRequest request, ProgressListener listener) {
     Snapshot snapshot = getSnapshot(snapshotName);
-    String path = "/v1/snapshots/" + encode(snapshotName) + "/snap?snapshot_id=" + snapshot.snapshotId();
-    int batchSize = snapshot.idType().equals("text") ? TEXT_SNAP_BATCH_SIZE : SnapRequest.MAX_POINT_COUNT;
+    String path =
+        "/v1/snapshots/" + encode(snapshotName) + "/snap?snapshot_id=" + snapshot.snapshotId();
+    int batchSize =
+        snapshot.idType().equals("text") ? TEXT_SNAP_BATCH_SIZE : SnapRequest.MAX_POINT_COUNT;
     List<SnappedPoints.Point> points = new ArrayList<>();
-    for (int start = 0, count = request.longitudes().size();
-        start < count;
-        start += batchSize) {
+    for (int start = 0, count = request.longitudes().size(); start < count; start += batchSize) {
       double fraction = (double) start / count;
       ProgressListener batchListener = (phase, _) -> listener.reportProgress(phase, fraction);
       listener.reportProgress("snap", fraction);

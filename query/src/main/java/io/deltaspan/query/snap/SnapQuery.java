@@ -88,7 +88,8 @@ public final class SnapQuery {
                 resources.submitYieldingRead(
                     resources.tables(),
                     (long) BYTES_PER_VERTEX * lookup.ownedCount
- + estimatePendingBytes(lookup.textIds) * (lookup.points.length / 3), yieldPoint -> searchCell(lookup, yieldPoint)));
+                        + estimatePendingBytes(lookup.textIds) * (lookup.points.length / 3),
+                    yieldPoint -> searchCell(lookup, yieldPoint)));
   }
 
   public SnappedPoints snapPoints(
@@ -209,12 +210,17 @@ public final class SnapQuery {
     /** The memory of the characters of {@link #vertices}. */
     private long idBytes;
 
-    Search(SnapshotRecord snapshot, SpherePoint[] points, double maxMeters, MemoryPool.Reservation memory) {
+    Search(
+        SnapshotRecord snapshot,
+        SpherePoint[] points,
+        double maxMeters,
+        MemoryPool.Reservation memory) {
       artifactId = snapshot.load().artifactId();
       detail = LoadDetail.decode(snapshot);
       detail.columns().requireCoordinates();
       this.memory = memory;
-      maxPendingCount = resources.fitWindow(estimatePendingBytes(detail.textIds()), MAX_PENDING_COUNT);
+      maxPendingCount =
+          resources.fitWindow(estimatePendingBytes(detail.textIds()), MAX_PENDING_COUNT);
       this.points = points;
       this.maxMeters = maxMeters;
       vertices = new String[points.length];
@@ -284,7 +290,9 @@ public final class SnapQuery {
 
     private void reserveMemory() {
       long sizeBytes =
-          (long) BYTES_PER_POINT * points.length + idBytes + estimatePendingBytes(detail.textIds()) * pendingCount;
+          (long) BYTES_PER_POINT * points.length
+              + idBytes
+              + estimatePendingBytes(detail.textIds()) * pendingCount;
       long maxIdBytes = 2 * resources.requestBytes();
       // Without long ids, the limit on the points bounds the request.
       if (idBytes > maxIdBytes) {

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Supervises a request whose duration depends on the graph. Its thread is interrupted when the
- * client has gone, the heap is exhausted or a job reclaims its memory. A client that accepts {@link ResponseEvent}s gets them
- * if the response is slow or streamed, so that it sees a live node, and an error at any time.
+ * client has gone, the heap is exhausted or a job reclaims its memory. A client that accepts {@link
+ * ResponseEvent}s gets them if the response is slow or streamed, so that it sees a live node, and
+ * an error at any time.
  *
  * <p>The request's thread calls the methods, except {@link #superviseRequest}.
  */

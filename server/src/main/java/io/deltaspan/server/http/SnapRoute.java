@@ -28,7 +28,8 @@ final class SnapRoute {
 
   private static SnapColumns selectColumns(SnapColumns.Request request) {
     PointColumns.Selection selection =
-        PointColumns.selectColumns(Objects.requireNonNullElse(request.header(), List.of()), request.columns());
+        PointColumns.selectColumns(
+            Objects.requireNonNullElse(request.header(), List.of()), request.columns());
     return new SnapColumns(
         selection.longitude(), selection.latitude(), selection.replaced(), selection.notes());
   }

@@ -14,7 +14,8 @@ public final class PointColumns {
   private static final String TABLE_NAME = "points";
 
   /** Column indexes; the {@code replaced} columns are those of an earlier snap. */
-  public record Selection(int longitude, int latitude, List<Integer> replaced, List<String> notes) {}
+  public record Selection(
+      int longitude, int latitude, List<Integer> replaced, List<String> notes) {}
 
   private record HeaderTable(List<String> header) implements Table {
     @Override
@@ -42,7 +43,11 @@ public final class PointColumns {
 
   static ColumnResolver createResolver(@Nullable List<String> columnOption, boolean keepTotals) {
     return NamedColumnResolver.create(
-        TableKind.POINTS, columnOption, ValueOptions.withoutWeights(keepTotals), false, () -> false);
+        TableKind.POINTS,
+        columnOption,
+        ValueOptions.withoutWeights(keepTotals),
+        false,
+        () -> false);
   }
 
   /** Throws INVALID_INPUT for a header that a file of points may not have either. */
