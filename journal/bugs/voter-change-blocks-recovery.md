@@ -8,4 +8,4 @@
 - **Rejected.** Letting such a voter report itself, and omitting it. That keeps the promise on four intact voters, but breaks the one on two rolled-back disks.
 - **Tests.** `TornWriteTest.recoversBesideAVoterThatAloneHasTheLastConfigurationAndCannotConnect`, `AbsentVoterTest.voterThatCannotConnectNamesItselfAndRefusesARebuild`, and two cases of `VoterDiskFaultTest` that used to expect a wait. In every state, the model requires a recovery beside each stalled voter; it loses a commit in `ARR` if that voter cannot be the source (`NO_UNSEALED_SOURCE`).
 - **Cost.** A relayed state crosses the network twice.
-- **Limit.** A voter that alone has the longest log, and whose replay keeps failing without an I/O error, must be stopped. One whose replay hangs counts as absent after the replay's deadline.
+- **A holder that cannot replay its log** refuses surveys after the replay's deadline, or for 45 s after its second failure. It then counts as absent (`recoversWithoutAVoterThatAloneHasTheLastWriteAndCannotReplayIt`).

@@ -144,7 +144,7 @@ final class RecoveryCoordinator {
   }
 
   private String describeUnreachableVoters(List<String> addresses) {
-    return "%s cannot connect to the voters %s, which are running; repair its network, or stop it"
+    return "%s cannot connect to the voters %s, which are running; repair the connection, or stop the faulty node"
         .formatted(endpoint.getAddress(), addresses);
   }
 

@@ -57,12 +57,12 @@ final class RecoveryTimer {
     recoverableTime =
         recoverableTime.plusNanos(Math.min(nowNanos - previousRoundNanos, roundLimit.toNanos()));
     previousRoundNanos = nowNanos;
-    return recoverableTime.compareTo(computeDelay(recovery, reports)) >= 0;
+    return RecoveryRules.listCoordinators(reports).contains(localAddress)
+ && recoverableTime.compareTo(computeDelay(recovery, reports)) >= 0;
   }
 
   Duration computeDelay(Recover recovery, List<VoterReport> reports) {
-    List<String> order = RecoveryRules.listCoordinators(reports);
-    int turn = order.contains(localAddress) ? order.indexOf(localAddress) : order.size();
+    int turn = RecoveryRules.listCoordinators(reports).indexOf(localAddress);
     Duration delay =
         settings.getRecoveryDelay(recovery.absentAddresses().size(), recovery.quorumRunning());
     if (recovery.quorumRunning()) {

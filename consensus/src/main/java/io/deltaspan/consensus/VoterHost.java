@@ -58,6 +58,11 @@ final class VoterHost {
   private volatile @Nullable RaftMember member;
   private @Nullable Installation installation;
   private volatile @Nullable Long replayDeadlineNanos;
+
+  /** Counts the consecutive replays that failed without an I/O error, as on a small heap. */
+  private final AtomicInteger failedReplayCount = new AtomicInteger();
+
+  private volatile long absentUntilNanos = System.nanoTime();
   private long sealedGeneration;
   private String sealId = "";
   private boolean isStateLoaded;
@@ -156,6 +161,10 @@ final class VoterHost {
   VoterReport handleSurvey(String callerAddress) throws IOException {
     contacts.recordVoter(callerAddress);
     checkReplayDeadline();
+    if (member == null && System.nanoTime() - absentUntilNanos < 0) {
+      // Otherwise every coordinator would choose this node's log again, if it is the longest.
+      throw new IOException(endpoint.getAddress() + " cannot replay its log");
+    }
     return createReport();
   }
 
@@ -287,6 +296,12 @@ final class VoterHost {
       }
       stateUpdate.accept(state);
       state.saveSnapshot(output);
+      failedReplayCount.set(0);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      if (failedReplayCount.incrementAndGet() > 1) {
+        absentUntilNanos = System.nanoTime() + settings.getFlushTimeout().toNanos();
+      }
+      throw failure;
     } finally {
       synchronized (this) {
         replayDeadlineNanos = null;

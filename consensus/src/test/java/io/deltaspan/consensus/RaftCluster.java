@@ -57,6 +57,7 @@ final class RaftCluster implements AutoCloseable {
     private final Duration restoreDelay;
     private long[] commandIds = new long[0];
     private boolean rebuilt;
+    volatile boolean failsRestores;
 
     CommandList(Duration restoreDelay) {
       this.restoreDelay = restoreDelay;
@@ -94,6 +95,9 @@ final class RaftCluster implements AutoCloseable {
 
     @Override
     public synchronized void restoreSnapshot(InputStream input) throws IOException {
+      if (failsRestores) {
+ throw new IllegalStateException("the restore fails");
+}
       LockSupport.parkNanos(restoreDelay.toNanos());
       rebuilt = input.read() == 1;
       input.skipNBytes(input.available() == 0 ? 0 : PADDING_BYTES);

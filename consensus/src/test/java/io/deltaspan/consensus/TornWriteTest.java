@@ -198,6 +198,15 @@ final class TornWriteTest {
   }
 
   @Test
+  void recoversWithoutAVoterThatAloneHasTheLastWriteAndCannotReplayIt() throws IOException {
+    appendUnreplicatedEntries(2);
+    cluster.startNodes(2);
+    cluster.getNode(2).state().failsRestores = true;
+    cluster.startNodes(0, 1, 3, 4);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
   void recoversBesideAnUnwritableVoterThatAloneHasTheLastWrite() throws IOException {
     appendUnreplicatedEntries(2);
     cluster.blockPromise(2);
