@@ -58,7 +58,7 @@ final class RecoveryTimer {
         recoverableTime.plusNanos(Math.min(nowNanos - previousRoundNanos, roundLimit.toNanos()));
     previousRoundNanos = nowNanos;
     return RecoveryRules.listCoordinators(reports).contains(localAddress)
- && recoverableTime.compareTo(computeDelay(recovery, reports)) >= 0;
+        && recoverableTime.compareTo(computeDelay(recovery, reports)) >= 0;
   }
 
   Duration computeDelay(Recover recovery, List<VoterReport> reports) {

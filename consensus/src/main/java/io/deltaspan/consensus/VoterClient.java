@@ -56,7 +56,7 @@ final class VoterClient {
     this.endpoint = endpoint;
     this.knownState = knownState;
     this.settings = settings;
-    survey = new VoterStateCollector(endpoint, knownState, settings);
+    survey = new VoterStateCollector(endpoint, knownState);
   }
 
   /** Seals the nodes, and returns the reports of those that are still sealed after that. */

@@ -24,12 +24,10 @@ final class VoterStateCollector {
 
   private final RpcEndpoint endpoint;
   private final KnownClusterState knownState;
-  private final LogSettings settings;
 
-  VoterStateCollector(RpcEndpoint endpoint, KnownClusterState knownState, LogSettings settings) {
+  VoterStateCollector(RpcEndpoint endpoint, KnownClusterState knownState) {
     this.endpoint = endpoint;
     this.knownState = knownState;
-    this.settings = settings;
   }
 
   Map<String, VoterReport> surveyNodes(VoterReport local, Duration timeout) {

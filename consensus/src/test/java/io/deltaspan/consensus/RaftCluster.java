@@ -96,8 +96,8 @@ final class RaftCluster implements AutoCloseable {
     @Override
     public synchronized void restoreSnapshot(InputStream input) throws IOException {
       if (failsRestores) {
- throw new IllegalStateException("the restore fails");
-}
+        throw new IllegalStateException("the restore fails");
+      }
       LockSupport.parkNanos(restoreDelay.toNanos());
       rebuilt = input.read() == 1;
       input.skipNBytes(input.available() == 0 ? 0 : PADDING_BYTES);

@@ -29,7 +29,6 @@ public final class CarrierMonitor {
   private static final int MAX_PROBES_PER_CHECK = 1024;
 
   private volatile boolean hasProbeRun = true;
-  private final Runnable probe = () -> hasProbeRun = true;
   private long checkedAtNanos = System.nanoTime() - INTERVAL.toNanos();
   private int missedCheckCount;
 
@@ -48,10 +47,14 @@ public final class CarrierMonitor {
       missedCheckCount = 0;
       removeCarriers();
       hasProbeRun = false;
-      Thread.startVirtualThread(probe);
+      startProbe();
     } else if (++missedCheckCount >= STALLED_CHECK_COUNT) {
       addCarriers();
     }
+  }
+
+  private void startProbe() {
+    Thread.startVirtualThread(() -> hasProbeRun = true);
   }
 
   private void addCarriers() {
@@ -66,7 +69,7 @@ public final class CarrierMonitor {
     for (int count = 0;
         count < MAX_PROBES_PER_CHECK && !hasProbeRun && scheduler.getPoolSize() == carrierCount;
         count++) {
-      Thread.startVirtualThread(probe);
+      startProbe();
     }
     if (normalParallelism == 0) {
       normalParallelism = parallelism;
