@@ -16,6 +16,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -135,16 +138,33 @@ final class ClusterCommand extends RecoveryCommands {
           @Nullable String machine) {
     requireUsage((nodeId == null) != (machine == null), "pass either NODE or --machine");
     DeltaspanClient client = createClient();
-    List<Integer> nodeIds =
-        nodeId != null
-            ? List.of(nodeId)
-            : client.getClusterStatus().nodes().stream()
-                .filter(node -> node.machine().equals(machine))
-                .map(ClusterStatus.Node::id)
-                .toList();
-    requireUsage(!nodeIds.isEmpty(), "the cluster has no machine '" + machine + "'");
-    nodeIds.forEach(client::drainNode);
+    client.drainNodes(
+        nodeId != null ? List.of(nodeId) : listNodeIds(client.getClusterStatus().nodes(), machine));
     printStatus(client);
+  }
+
+  /** Refuses a name that a dead machine shares with its replacement. */
+  private List<Integer> listNodeIds(List<ClusterStatus.Node> allNodes, @Nullable String machine) {
+    List<ClusterStatus.Node> nodes =
+        allNodes.stream().filter(node -> node.machine().equals(machine)).toList();
+    requireUsage(!nodes.isEmpty(), "the cluster has no machine '" + machine + "'");
+    Function<ClusterStatus.Node, String> getHost =
+        node -> node.address().replaceFirst(":\\d+$", "");
+    Set<String> liveHosts =
+        nodes.stream()
+            .filter(node -> !node.state().equals("down") && !node.state().equals("drained"))
+            .map(getHost)
+            .collect(Collectors.toSet());
+    List<Integer> replacedIds =
+        nodes.stream()
+            .filter(node -> node.state().equals("down") && !liveHosts.contains(getHost.apply(node)))
+            .map(ClusterStatus.Node::id)
+            .toList();
+    requireUsage(
+        liveHosts.isEmpty() || replacedIds.isEmpty(),
+        "machine '%s' runs at %s, and its nodes %s at another host are down; pass each NODE to drain"
+            .formatted(machine, liveHosts, replacedIds));
+    return nodes.stream().map(ClusterStatus.Node::id).toList();
   }
 
   @Command(

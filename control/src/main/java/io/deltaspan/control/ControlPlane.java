@@ -148,10 +148,6 @@ public interface ControlPlane {
    */
   void drainNodes(List<Integer> nodeIds);
 
-  default void drainNode(int nodeId) {
-    drainNodes(List.of(nodeId));
-  }
-
   /** Ends the suspension after a rebuild or a lost commit; {@code CONFLICT} if it is another. */
   void resumeCluster(String suspensionId);
 

@@ -302,7 +302,7 @@ class FaultToleranceTest {
     cluster.waitUntilHealthy();
     ControlPlane control = cluster.getControlPlane();
     JobRecord job = control.submitJob(createQuery("ana", snapshot, 10));
-    control.drainNode(nodeId);
+    control.drainNodes(List.of(nodeId));
     waitUntil(
         "the node is drained",
         () ->

@@ -186,7 +186,7 @@ class GrayFailureTest {
         });
 
     if (isDrained) {
-      cluster.getControlPlane().drainNode(nodeId);
+      cluster.getControlPlane().drainNodes(List.of(nodeId));
     } else {
       recovery.complete(true);
       cluster.killNode(faulty);

@@ -78,7 +78,7 @@ class GroupMoveTest {
     // The next leader may request its copies before killNode or startNode returns.
     ControlCluster.Node leaderNode = cluster.getNode(leader);
     holdCopiesWhile(() -> leaderNode.equals(cluster.getNode(leader)));
-    cluster.getControlPlane().drainNode(getNodeId(drained));
+    cluster.getControlPlane().drainNodes(List.of(getNodeId(drained)));
     waitUntil("a move has started", () -> heldCount.get() > 0);
     cluster.killNode(leader);
     cluster.startNode(leader);
@@ -107,7 +107,7 @@ class GroupMoveTest {
             throw new DeltaspanException(ErrorCode.UNAVAILABLE, "a replica node is silent");
           }
         });
-    control.drainNode(drainedId);
+    control.drainNodes(List.of(drainedId));
     waitUntil(
         "the node has neither a copy nor a vote",
         () ->

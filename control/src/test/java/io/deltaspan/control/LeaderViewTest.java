@@ -91,7 +91,7 @@ class LeaderViewTest {
   void reportsALateNodeBesideDrainedOnes() {
     cluster = ControlCluster.start(directory, 8, 1, TIMINGS);
     for (int index = 5; index < 8; index++) {
-      cluster.getControlPlane().drainNode(cluster.getNode(index).control().getNodeId());
+      cluster.getControlPlane().drainNodes(List.of(cluster.getNode(index).control().getNodeId()));
     }
     waitUntil(
         "three nodes are drained",

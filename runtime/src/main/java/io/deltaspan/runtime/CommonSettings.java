@@ -31,9 +31,10 @@ public record CommonSettings(Set<Optimization> optimizations, boolean hasIntrins
             .toArray();
     long[] commonFlags = exchange.allReduce(flags, Exchange.Reducer.MIN);
     Set<Optimization> enabled = EnumSet.noneOf(Optimization.class);
-    for (int index = 1; index < commonFlags.length; index++) {
-      if (commonFlags[index] == 1) {
-        enabled.add(Optimization.values()[index - 1]);
+    int index = 1;
+    for (Optimization optimization : Optimization.values()) {
+      if (commonFlags[index++] == 1) {
+        enabled.add(optimization);
       }
     }
     return ScopedValue.where(CURRENT, new CommonSettings(enabled, commonFlags[0] == 1))

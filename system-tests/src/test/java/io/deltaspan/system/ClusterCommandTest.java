@@ -52,6 +52,22 @@ class ClusterCommandTest {
   }
 
   @Test
+  void drainsNoNodeOfAMachineWhoseDrainIsRefused() {
+    try (ProcessCluster cluster =
+        new ProcessCluster(
+            "refused-drain",
+            "--nodes=2",
+            "--machines=1",
+            "--fault-tolerance=0",
+            "--memory-per-node=128m")) {
+      cluster
+          .run("cluster", "drain", "--machine=machine-0")
+          .requireFailure(2, "would leave 0 machines");
+      assertThat(countNodes(cluster, "up")).isEqualTo(2);
+    }
+  }
+
+  @Test
   void startAndStopFollowTheSelectedCluster() throws Exception {
     try (ProcessCluster cluster = startCluster("selected", 1)) {
       Path config = cluster.getLauncher().getClientConfigFile();

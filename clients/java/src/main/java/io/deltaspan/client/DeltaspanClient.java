@@ -117,7 +117,19 @@ public final class DeltaspanClient {
   }
 
   public void drainNode(int nodeId) {
-    sendWithoutResponse("POST", "/v1/nodes/" + nodeId + "/drain");
+    drainNodes(List.of(nodeId));
+  }
+
+  /** Starts the drains of all of one or more nodes, or of none. */
+  public void drainNodes(List<Integer> nodeIds) {
+    String otherIds =
+        nodeIds.stream().skip(1).map(String::valueOf).collect(Collectors.joining(","));
+    sendWithoutResponse(
+        "POST",
+        "/v1/nodes/"
+            + nodeIds.getFirst()
+            + "/drain"
+            + (otherIds.isEmpty() ? "" : "?other_nodes=" + otherIds));
   }
 
   /** Names the absent voters for which the cluster waits; fails with {@code CONFLICT} if none. */

@@ -73,16 +73,13 @@ public record ApiRoutes(
                 .serve(_ -> CatalogViews.describeCluster(control.confirmClusterView())),
             declare(
                     ADMIN,
-                    "POST /v1/nodes/{node_id}/drain",
+                    "POST /v1/nodes/{node_id}/drain?[other_nodes]",
                     "drainNode",
-                    "Starts to move a node's data and duties to the others.")
+                    "Starts to move a node's data and duties to the others. With other_nodes, a comma-separated list of ids, it drains all of them or none.")
                 .serveAction(
                     request ->
                         mutations.runAction(
-                            request,
-                            bound ->
-                                bound.drainNode(
-                                    ApiRequest.parseCount("node id", request.getPathParameter())))),
+                            request, bound -> bound.drainNodes(listDrainedIds(request)))),
             declare(
                     ANALYST,
                     "POST /v1/uploads?[copies]&[decoded_bytes]&[unpacked_bytes]",
@@ -213,6 +210,13 @@ public record ApiRoutes(
             results.listRoutes().stream()
                 .map(this::yieldMemoryToJobs)
                 .map(route -> pinJob(route, cache, ResultCatalog.Result.class)))
+        .toList();
+  }
+
+  private static List<Integer> listDrainedIds(ApiRequest request) {
+    return Stream.concat(
+            Stream.of(request.getPathParameter()), request.getList("other_nodes").stream())
+        .map(id -> ApiRequest.parseCount("node id", id))
         .toList();
   }
 
