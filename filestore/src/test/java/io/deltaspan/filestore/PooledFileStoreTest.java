@@ -50,8 +50,8 @@ class PooledFileStoreTest extends FileStoreContract {
 
   @Test
   void limitsTheThreadsOfAHungLocationAndServesOthers() throws IOException {
-    getStore().createDirectory("backups/hung");
-    FileStore.FileInfo file = writeText(getStore().openDirectory("backups/hung"), "a", "rows");
+    base.createDirectory("backups/hung");
+    FileStore.FileInfo file = writeText(base.openDirectory("backups/hung"), "a", "rows");
     Semaphore release = new Semaphore(0);
     FileStore hung = openStore(Duration.ofMillis(20)).openDirectory("backups/hung");
     try {
