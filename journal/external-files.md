@@ -18,7 +18,7 @@
 | When an export claims | At its start, an interrupted export would block other clusters for a day, and a foreign file that appears meanwhile would look like its own | At its commit. The loser has written its draft in vain, as before |
 | Where the claim is | Under the name, a directory could not be published by one rename | `.claims/`, with names that are prefixes of each other for nested exports |
 | Nested names | A lock covers one process | Both claim and then look. The inner export yields, and the outer one retries |
-| A local claim | A hard link is atomic with its content, but SMB and most FUSE mounts have none | `O_EXCL`. An incomplete claim counts as abandoned |
+| A local claim | A hard link is atomic with its content, but SMB and most FUSE mounts have none | `O_EXCL`. A claim that stays incomplete for 10 s counts as abandoned. Revoking it at once could hit one that was being written |
 | The order of backups | Number first and capture later gives a new state an old number. Refusing a second backup breaks scripts | One log entry for both, and a job starts the earlier ones of its location first |
 | A hung location | One pool per store lets one mount inside it hold all threads | A share per location |
 

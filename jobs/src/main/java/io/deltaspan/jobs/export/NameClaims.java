@@ -10,9 +10,11 @@ import io.deltaspan.filestore.ParallelCalls;
 import io.deltaspan.jobs.export.ExportDirectory.Part;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,8 @@ record NameClaims(FileStore store) {
 
   private static final String DIRECTORY = ".claims";
   private static final int SEGMENT_DIGEST_BYTES = 8;
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** Returns a file name with a digest per segment, so nested names are prefixes of each other. */
   private static String getKey(String name) {
@@ -114,14 +118,21 @@ record NameClaims(FileStore store) {
     }
   }
 
-  /** Deletes the claim, and before it the published files of an export without a manifest. */
   private void revokeIfAbandoned(String key) throws IOException {
-    FileInfo file = store.findFile(key).orElse(null);
-    byte[] content = store.findContent(key).orElse(null);
-    if (file == null || content == null) {
-      return;
+    long deadlineNanos = System.nanoTime() + WRITE_TIMEOUT.toNanos();
+    for (FileInfo file; (file = store.findFile(key).orElse(null)) != null; ) {
+      Claim claim = store.findContent(key).map(NameClaims::decodeClaim).orElse(null);
+      // A claim in a directory is incomplete for good after a crash, but also while it is written.
+      if (claim != null || System.nanoTime() - deadlineNanos > 0) {
+        revokeIfAbandoned(file, claim);
+        return;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
-    Claim claim = decodeClaim(content);
+  }
+
+  /** Deletes the claim, and before it the published files of an export without a manifest. */
+  private void revokeIfAbandoned(FileInfo file, @Nullable Claim claim) throws IOException {
     if (claim != null) {
       if (store.hasDraft(claim.draftId())) {
         return;
@@ -136,7 +147,7 @@ record NameClaims(FileStore store) {
         ParallelCalls.forEachItem(parts, part -> deleteUnderClaim(file, part.key()));
       }
     }
-    deleteUnderClaim(file, key);
+    deleteUnderClaim(file, file.key());
   }
 
   /** Another node may have revoked the claim meanwhile, and a new export may have the name. */

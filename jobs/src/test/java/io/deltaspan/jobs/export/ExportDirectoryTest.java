@@ -26,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +123,16 @@ class ExportDirectoryTest {
     assertThatThrownBy(directory::findManifest).hasMessageContaining("already exists");
     Files.delete(root.resolve("monday/_manifest.json"));
     assertThatThrownBy(directory::requireUnusedName).hasMessageContaining("already exists");
+  }
+
+  @Test
+  @Tag("slow")
+  void revokesAClaimThatACrashHasLeftEmpty() throws IOException {
+    NameClaims claims = new NameClaims(directory.store());
+    assertThat(claims.acquireClaim(new NameClaims.Claim("monday", "other", List.of()))).isTrue();
+    Files.writeString(root.resolve(directory.store().listFiles(".claims").getFirst().key()), "");
+    commitDraft(directory, "d", 1, 10);
+    assertThat(root.resolve("monday/_SUCCESS")).exists();
   }
 
   @Test
