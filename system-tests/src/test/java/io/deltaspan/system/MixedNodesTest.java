@@ -45,7 +45,7 @@ class MixedNodesTest {
       TestGraph graph =
           TestGraph.fromTriples(
               false,
-              LongStream.range(0, width * width)
+              LongStream.range(0, (long) width * width)
                   .flatMap(
                       vertex ->
                           LongStream.of(

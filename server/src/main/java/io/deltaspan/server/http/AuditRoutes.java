@@ -144,7 +144,7 @@ public record AuditRoutes(ControlPlane control, Authenticator authenticator, Aud
       case Job _, Token _, DeltaspanException _ -> requestId;
       case ServerExport export when !export.state().equals("complete") ->
           List.of(requestId, minute);
-      default -> response == Route.NO_CONTENT ? requestId : uniqueId;
+      default -> response.equals(Route.NO_CONTENT) ? requestId : uniqueId;
     };
   }
 
