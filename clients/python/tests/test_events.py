@@ -106,3 +106,15 @@ def test_does_not_call_node_unreachable_that_answers_probes(server, monkeypatch)
     client = create_client(server, None, retry_timeout=0)
     with pytest.raises(deltaspan.UnavailableError, match="is running, but did not answer"):
         call_with_timeout(lambda: client.get_job("j1"))
+
+
+@pytest.mark.parametrize(("responsive_seconds", "expected_timeout"), [(1, 2), (12, 6), (600, 10)])
+def test_gives_probes_of_a_long_attempt_more_time(
+    monkeypatch, responsive_seconds, expected_timeout
+):
+    clock = SimpleNamespace(now=0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(connector, "time", clock)
+    detector = connector.StallDetector()
+    clock.now = responsive_seconds
+    detector.record_answered_probe()
+    assert detector.extend_probe_timeout(2) == expected_timeout

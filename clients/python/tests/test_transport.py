@@ -133,8 +133,13 @@ def test_retries_after_a_gateway_error_with_a_code(server):
     assert client.get_job("j1").job_id == "j1"
 
 
-@pytest.mark.parametrize(("target_seconds", "expected_count"), [(0, 2), (3600, 16)])
-def test_adds_upload_connections_only_on_a_fast_link(target_seconds, expected_count, monkeypatch):
+@pytest.mark.parametrize(
+    ("target_seconds", "min_rate", "expected_count"), [(0, 1, 1), (3600, 1e15, 1), (3600, 1, 16)]
+)
+def test_adds_upload_connections_only_on_a_fast_link(
+    target_seconds, min_rate, expected_count, monkeypatch
+):
+    monkeypatch.setattr(upload, "_MIN_CONNECTION_BYTES_PER_SECOND", min_rate)
     monkeypatch.setattr(upload, "_TARGET_CHUNK_SECONDS", target_seconds)
     barrier = threading.Barrier(expected_count, timeout=60)
     running, counts = set(), []

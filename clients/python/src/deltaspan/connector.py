@@ -33,6 +33,7 @@ from deltaspan.models import Model
 from deltaspan.parallel import complete_future
 
 MAX_CONNECTION_COUNT = 32
+MAX_PROBE_SECONDS = 10
 REQUEST_ID_HEADER = "Deltaspan-Request-Id"
 _REVISION_HEADER = "Deltaspan-Api-Revision"
 _CLUSTER_HEADER = "Deltaspan-Cluster-Id"
@@ -131,6 +132,8 @@ class StallDetector:
     def __init__(self, timeout: float | None = None) -> None:
         self._timeout = timeout or _TRANSFER_STALL_TIMEOUT_SECONDS
         self._response_time = -math.inf
+        self._start_time = time.monotonic()
+        self._responsive_seconds = 0.0
         self.record_activity()
 
     def record_activity(self) -> None:
@@ -138,6 +141,13 @@ class StallDetector:
 
     def record_response(self) -> None:
         self._activity_time = self._response_time = time.monotonic()
+
+    def record_answered_probe(self) -> None:
+        self._responsive_seconds = time.monotonic() - self._start_time
+
+    def extend_probe_timeout(self, min_timeout: float) -> float:
+        """The more work a false alarm would discard, the longer a probe may take."""
+        return max(min_timeout, min(self._responsive_seconds / 2, MAX_PROBE_SECONDS))
 
     def has_received_within(self, seconds: float) -> bool:
         return time.monotonic() - self._response_time < seconds
@@ -260,13 +270,15 @@ class NodeConnector:
                 return first
             if time.monotonic() >= request.deadline:
                 raise HTTPError("no response before the deadline")
+            timeout = detector.extend_probe_timeout(probe_timeout)
             try:
-                if self._probe_request(address, request, request.limit_timeout(probe_timeout)):
+                if self._probe_request(address, request, request.limit_timeout(timeout)):
                     detector.record_activity()
+                detector.record_answered_probe()
                 has_answered_probe = True
             except HTTPError:
                 has_answered_probe = False
-                silence_timeout = max(probe_timeout, _HEARTBEAT_TIMEOUT_SECONDS)
+                silence_timeout = max(timeout, _HEARTBEAT_TIMEOUT_SECONDS)
                 is_silent = not detector.has_received_within(silence_timeout)
                 if is_silent and not any(future.done() for future in futures):
                     raise

@@ -23,6 +23,7 @@ from urllib3.exceptions import HTTPError, NewConnectionError
 from deltaspan.bodies import ErrorEventError
 from deltaspan.config import ClientConfig
 from deltaspan.connector import (
+    MAX_PROBE_SECONDS,
     REQUEST_ID_HEADER,
     LateResponseError,
     NodeConnector,
@@ -49,7 +50,6 @@ logger = logging.getLogger("deltaspan")
 
 _SUSPICION_SECONDS = 20
 _MIN_PROBE_SECONDS = 2
-_MAX_PROBE_SECONDS = 10
 # A new client does not know which addresses are silent, so it leaves the first ones sooner.
 _FIRST_CONTACT_SECONDS = 0.4
 _MAX_SHORT_ATTEMPT_COUNT = 2
@@ -177,7 +177,7 @@ class _Attempts:
 
     @property
     def probe_timeout(self) -> float:
-        return min(_MAX_PROBE_SECONDS, _MIN_PROBE_SECONDS * (self.round_count + 1))
+        return min(MAX_PROBE_SECONDS, _MIN_PROBE_SECONDS * (self.round_count + 1))
 
 
 class Transport:

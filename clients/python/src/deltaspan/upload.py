@@ -20,7 +20,9 @@ _MAX_CHUNK_BYTES = 16 << 20
 _CHUNKS_PER_NODE = 8
 _CONNECTION_COUNT = 16
 # Concurrent chunks share the link, and each has a time limit. So the first ones measure the link.
-_INITIAL_WINDOW_BYTES = 32 << 20
+_INITIAL_WINDOW_BYTES = 1 << 20
+# More connections on a slow link overflow its queue, and starve each other and the probes.
+_MIN_CONNECTION_BYTES_PER_SECOND = 128 << 10
 _TARGET_CHUNK_SECONDS = 60
 _INTERRUPT_TIMEOUT_SECONDS = 10
 
@@ -43,7 +45,7 @@ def upload_files(
     # Bounds the mean size of the largest chunks, of which none is larger than its file.
     largest_bytes = sum(sorted(file.status.st_size for file in files)[-_CONNECTION_COUNT:])
     connection_bytes = max(1, min(chunk_bytes, largest_bytes // _CONNECTION_COUNT))
-    initial_count = min(_CONNECTION_COUNT, _INITIAL_WINDOW_BYTES // connection_bytes)
+    initial_count = max(1, min(_CONNECTION_COUNT, _INITIAL_WINDOW_BYTES // connection_bytes))
     pool = ThreadPool(initial_count)
 
     def upload_chunk(chunk_index: int) -> dict[str, Any]:
@@ -59,9 +61,10 @@ def upload_files(
             session.transport.send_request(request, addresses, chunk_index)
         )
         rate = initial_count * chunk["size_bytes"] / max(0.001, time.monotonic() - start_time)
-        pool.raise_thread_limit(
-            min(_CONNECTION_COUNT, int(rate * _TARGET_CHUNK_SECONDS / connection_bytes))
+        count = min(
+            rate * _TARGET_CHUNK_SECONDS / connection_bytes, rate / _MIN_CONNECTION_BYTES_PER_SECOND
         )
+        pool.raise_thread_limit(min(_CONNECTION_COUNT, int(count)))
         return chunk
 
     entries: list[dict[str, Any]] = [

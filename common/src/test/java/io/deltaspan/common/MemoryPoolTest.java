@@ -114,7 +114,7 @@ class MemoryPoolTest {
         CompletableFuture.supplyAsync(
             () -> pool.reserveForStage(1000, Duration.ZERO, Duration.ofMinutes(5)));
     while (!pool.isReclaimingResponses() && !stage.isDone()) {
-      Thread.yield();
+      Thread.onSpinWait();
     }
     response.close();
     assertThat(stage.join().usableBytes()).isEqualTo(1000);

@@ -35,7 +35,10 @@ final class ChunkUploader {
   private static final int CONNECTION_COUNT = 16;
 
   /** Concurrent chunks share the link, and each has a time limit. So the first ones measure it. */
-  private static final int INITIAL_WINDOW_BYTES = 32 << 20;
+  private static final int INITIAL_WINDOW_BYTES = 1 << 20;
+
+  /** More connections on a slow link overflow its queue, and starve each other and the probes. */
+  private static final int MIN_CONNECTION_BYTES_PER_SECOND = 128 << 10;
 
   private static final Duration TARGET_CHUNK_TIME = Duration.ofMinutes(1);
   private static final int READ_BYTES = 8 * EncodedUpload.BLOCK_BYTES;
@@ -70,7 +73,9 @@ final class ChunkUploader {
             MIN_CHUNK_BYTES,
             MAX_CHUNK_BYTES);
     int connectionBytes = estimateConnectionBytes(inputs, chunkBytes);
-    int initialCount = Math.min(CONNECTION_COUNT, INITIAL_WINDOW_BYTES / connectionBytes);
+    int initialCount = Math.clamp(INITIAL_WINDOW_BYTES / connectionBytes, 1, CONNECTION_COUNT);
+    long minBytesPerSecond =
+        Math.max(MIN_CONNECTION_BYTES_PER_SECOND, connectionBytes / TARGET_CHUNK_TIME.toSeconds());
     raiseConnectionCount(initialCount);
     updateExitHook(() -> Runtime.getRuntime().addShutdownHook(exitHook));
     try {
@@ -95,8 +100,7 @@ final class ChunkUploader {
                         (double) initialCount
                             * chunk.sizeBytes()
                             / (System.nanoTime() - startNanos);
-                    raiseConnectionCount(
-                        (int) (bytesPerNano * TARGET_CHUNK_TIME.toNanos() / connectionBytes));
+                    raiseConnectionCount((int) (1e9 * bytesPerNano / minBytesPerSecond));
                     return chunk;
                   }));
           start = end;

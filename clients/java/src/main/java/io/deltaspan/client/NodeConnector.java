@@ -130,14 +130,15 @@ final class NodeConnector {
       Future<T> first;
       long intervalMillis = Math.min(PROBE_INTERVAL_MILLIS, probeTimeout.toMillis() / 2);
       while ((first = completions.poll(intervalMillis, TimeUnit.MILLISECONDS)) == null) {
-        boolean isResponsive = probeNode(address, requestId, probeTimeout, detector);
+        Duration timeout = detector.extendProbeTimeout(probeTimeout);
+        boolean isResponsive = probeNode(address, requestId, timeout, detector);
         if (exchanges.stream().anyMatch(Future::isDone)) {
           continue;
         }
         hasAnsweredProbe = isResponsive;
-        Duration silenceTimeout = Collections.max(List.of(probeTimeout, HEARTBEAT_TIMEOUT));
+        Duration silenceTimeout = Collections.max(List.of(timeout, HEARTBEAT_TIMEOUT));
         if (!isResponsive && !detector.hasReceivedWithin(silenceTimeout)) {
-          throw new SocketTimeoutException("no response in " + probeTimeout.toMillis() + " ms");
+          throw new SocketTimeoutException("no response in " + timeout.toMillis() + " ms");
         }
         if (call.allowsDuplicate() && detector.pollStall()) {
           exchanges.add(completions.submit(sender));
@@ -191,6 +192,7 @@ final class NodeConnector {
           .asBoolean(true)) {
         detector.recordActivity();
       }
+      detector.recordAnsweredProbe();
       return true;
     } catch (IOException failure) {
       return false;

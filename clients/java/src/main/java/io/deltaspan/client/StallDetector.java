@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Measures how long a request has had neither response bytes nor activity on its node. */
@@ -12,6 +14,10 @@ final class StallDetector {
   /** Bounds the duplicates behind a load balancer, where a probe may reach another node. */
   private static final int BACKOFF_FACTOR = 8;
 
+  private static final Duration MAX_PROBE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final long startNanos = System.nanoTime();
+  private Duration responsiveTime = Duration.ZERO;
   private Duration timeout;
   private volatile long activityNanos = System.nanoTime();
   private volatile @Nullable Long responseNanos;
@@ -23,6 +29,17 @@ final class StallDetector {
   /** Any thread may call this. */
   void recordActivity() {
     activityNanos = System.nanoTime();
+  }
+
+  void recordAnsweredProbe() {
+    responsiveTime = Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /** The more work a false alarm would discard, the longer a probe may take. */
+  Duration extendProbeTimeout(Duration minTimeout) {
+    return Collections.max(
+        List.of(
+            minTimeout, Collections.min(List.of(responsiveTime.dividedBy(2), MAX_PROBE_TIMEOUT))));
   }
 
   /** Returns whether response bytes have arrived in the last {@code period}. */

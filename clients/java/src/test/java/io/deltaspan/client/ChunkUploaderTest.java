@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChunkUploaderTest {
   private static final int CHUNK_BYTES = 16 << 20;
   private static final int CHUNK_COUNT = 16;
-  private static final int INITIAL_COUNT = 2;
+  private static final int INITIAL_COUNT = 1;
 
   @TempDir Path directory;
   private Duration retryTimeout = Duration.ofMinutes(1);
@@ -36,7 +36,7 @@ class ChunkUploaderTest {
   void addsConnectionsOnlyAfterAChunkHasMeasuredTheLink() throws IOException {
     AtomicInteger requestCount = new AtomicInteger();
     AtomicInteger countAtFirstResponse = new AtomicInteger();
-    CountDownLatch laterRequests = new CountDownLatch(2 * INITIAL_COUNT);
+    CountDownLatch laterRequests = new CountDownLatch(4);
     StubNode.Handler handler =
         exchange -> {
           int count = requestCount.incrementAndGet();
@@ -58,14 +58,14 @@ class ChunkUploaderTest {
     AtomicInteger timeoutCount = new AtomicInteger();
     uploadFiles(
         128,
-        1 << 20,
+        64 << 10,
         exchange -> {
           exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
           requests.countDown();
           if (timeoutCount.get() == 0 && !requests.await(30, TimeUnit.SECONDS)) {
             timeoutCount.incrementAndGet();
           }
-          StubNode.sendJson(exchange, 200, new UploadedChunk("id", List.of(1), 1 << 20));
+          StubNode.sendJson(exchange, 200, new UploadedChunk("id", List.of(1), 64 << 10));
         });
     assertThat(timeoutCount).hasValue(0);
   }
