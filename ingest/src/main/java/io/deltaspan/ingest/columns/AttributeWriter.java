@@ -21,8 +21,11 @@ import io.deltaspan.tables.rows.WeightRange;
 import io.deltaspan.tables.values.InvalidRowException;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -44,6 +47,7 @@ public final class AttributeWriter {
   private final List<EdgeAttribute> oldAttributes;
   private final List<String> names;
   private final SortedMap<Integer, SpillBuffer> edgeIdsOfCell = new TreeMap<>();
+  private final Map<Integer, BitSet> closedRowsOfCell = new HashMap<>();
 
   /** {@code edges} are those of a load, or the added ones. */
   public AttributeWriter(
@@ -70,6 +74,30 @@ public final class AttributeWriter {
       edgeIdsOfCell.put(
           topology.layout().cellIndex(), memory.store().storeLongs(topology.edgeIds()));
     }
+  }
+
+  /** Registers the removed rows of a cell that this worker has edited. */
+  public void addClosedRows(int cell, BitSet closedRows) {
+    if (updates != null) {
+      closedRowsOfCell.put(cell, closedRows);
+    }
+  }
+
+  /** Returns the keys of a cell's rows. Those of removed rows are negative, and match no update. */
+  private SpillBuffer selectKeys(int cell, SpillBuffer edgeIds) {
+    BitSet closedRows = closedRowsOfCell.get(cell);
+    if (closedRows == null
+        && base != null
+        && updates != null
+        && Objects.requireNonNull(base.layout().layers()).closedEdgeCount() > 0) {
+      closedRows = SnapshotReader.open(base.parts()).readRows(cell).weights().closed();
+    }
+    if (closedRows == null || closedRows.isEmpty()) {
+      return edgeIds;
+    }
+    long[] keys = edgeIds.readLongs();
+    closedRows.stream().forEach(row -> keys[row] = ~keys[row]);
+    return memory.store().storeLongs(keys);
   }
 
   /** Collective: writes the layer of the snapshot that has {@code layout}. */
@@ -255,7 +283,12 @@ public final class AttributeWriter {
                         handler.handleChunk(updateCount + firstRow, keys, values));
               }
             });
-    ValueJoin.FirstRows rows = join.joinCells(List.copyOf(edgeIdsOfCell.values()), false);
+    ValueJoin.FirstRows rows =
+        join.joinCells(
+            edgeIdsOfCell.entrySet().stream()
+                .map(cell -> selectKeys(cell.getKey(), cell.getValue()))
+                .toList(),
+            false);
     refuseRow(rows.conflicting(), updateCount, "another row gives this edge_id the same attribute");
     refuseRow(
         rows.empty(),

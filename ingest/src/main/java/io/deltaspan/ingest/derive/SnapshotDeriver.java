@@ -263,6 +263,7 @@ public final class SnapshotDeriver {
         writtenCellCount++;
       }
       totals.addCell(rows);
+      columns.attributes().addClosedRows(cell, rows.weights().closed());
     }
     return totals;
   }

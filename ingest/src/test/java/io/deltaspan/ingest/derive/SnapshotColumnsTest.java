@@ -308,6 +308,28 @@ class SnapshotColumnsTest {
   }
 
   @Test
+  void refusesTheAttributesOfARemovedEdge() {
+    String edges =
+        IntStream.range(0, 100)
+            .mapToObj(id -> id + "," + (id + 1) + ",1,2,0\n")
+            .collect(Collectors.joining("", "from,to,minutes,km,toll\n", ""));
+    StoredSnapshot base = loadTexts(edges, VERTICES, OPTIONS);
+    String update = "edge_id,km\n8,1\n7,1\n";
+    String message = "line 3: the edge_id is not in the base snapshot, or this derivation removes";
+    assertThatThrownBy(
+            () ->
+                base.deriveText(
+                    Map.of(Change.REMOVE_EDGES, "7\n", Change.UPDATE_ATTRIBUTES, update),
+                    Map.of(),
+                    1 << 22))
+        .hasStackTraceContaining(message);
+    StoredSnapshot derived = base.deriveText(Map.of(Change.REMOVE_EDGES, "7\n"), Map.of(), 1 << 22);
+    assertThatThrownBy(
+            () -> derived.deriveText(Map.of(Change.UPDATE_ATTRIBUTES, update), Map.of(), 1 << 22))
+        .hasStackTraceContaining(message);
+  }
+
+  @Test
   void namesTheAttributeThatCouldBeTheWeight() {
     assertThatThrownBy(() -> loadTexts("from,to,km,toll\n1,2,3,4\n", VERTICES, OPTIONS))
         .hasStackTraceContaining(

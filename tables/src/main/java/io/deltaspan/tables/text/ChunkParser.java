@@ -55,7 +55,24 @@ public final class ChunkParser {
   /** Also passes all fields of each row to {@code listener}, and so requires them to be UTF-8. */
   public ParsedChunk parseChunk(Consumer<List<String>> listener) {
     fieldListener = listener;
-    return parseRecords(offset -> offset);
+    // The chunk may end inside a character.
+    if (!Lines.isUtf8(bytes, 0, findLastLineStart())) {
+      // Only the record parser finds the line.
+      return parseRecords(offset -> offset);
+    }
+    FastRowScanner scanner = new FastRowScanner(bytes, layout, output);
+    return parseRecords(
+        start -> {
+          int end = scanner.scanRows(start);
+          // Each plain row is one line.
+          for (int offset = start; offset < end; ) {
+            int lineEnd = Lines.findTerminator(bytes, offset);
+            listener.accept(
+                layout.separator().splitVerbatim(Lines.decodeText(bytes, offset, lineEnd)));
+            offset = Lines.skipTerminator(bytes, lineEnd);
+          }
+          return end;
+        });
   }
 
   /** {@code scanner} adds the plain rows from an offset on, and returns that of the next record. */
@@ -89,13 +106,18 @@ public final class ChunkParser {
    * next chunk can then be repaired in the same round as this one instead of after it.
    */
   private void guessRemainder() {
+    int start = findLastLineStart();
+    if (!endsFile && bytes.length - start <= MAX_RECORD_SIZE_BYTES) {
+      output.setRemainder(Arrays.copyOfRange(bytes, start, bytes.length));
+    }
+  }
+
+  private int findLastLineStart() {
     int start = bytes.length;
     while (start > 0 && !Lines.isTerminator(bytes[start - 1])) {
       start--;
     }
-    if (!endsFile && bytes.length - start <= MAX_RECORD_SIZE_BYTES) {
-      output.setRemainder(Arrays.copyOfRange(bytes, start, bytes.length));
-    }
+    return start;
   }
 
   /** Parses the record at {@code start} as text and returns the offset of the next one. */

@@ -409,7 +409,10 @@ final class FastRowScanner {
   /** Skips a field of text. One that could start a comment is left to the record parser. */
   private int skipText(int start, boolean quoted) {
     int first = getByte(start);
-    if (first == '#' || first == '%' || (first == '/' && getByte(start + 1) == '/')) {
+    if (first == '#'
+        || first == '%'
+        || first == '`'
+        || (first == '/' && getByte(start + 1) == '/')) {
       return DECLINED;
     }
     int offset = start;

@@ -76,12 +76,19 @@ public final class Lines {
     return Math.min(bytes.length, end + (crlf ? 2 : 1));
   }
 
-  /** Throws unless {@code bytes[start, end)}, which {@code subject} names, is UTF-8. */
-  public static void requireUtf8(byte[] bytes, int start, int end, String subject) {
+  public static boolean isUtf8(byte[] bytes, int start, int end) {
     try {
       var _ =
           StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, start, end - start));
+      return true;
     } catch (CharacterCodingException _) {
+      return false;
+    }
+  }
+
+  /** Throws unless {@code bytes[start, end)}, which {@code subject} names, is UTF-8. */
+  public static void requireUtf8(byte[] bytes, int start, int end, String subject) {
+    if (!isUtf8(bytes, start, end)) {
       throw new InvalidRowException(
           "%s %s is not UTF-8 text; save the file as UTF-8"
               .formatted(subject, InvalidRowException.quoteText(decodeText(bytes, start, end))));

@@ -24,6 +24,7 @@ class IdListTest {
   @ValueSource(
       strings = {
         "7\n007\n30",
+        "```csv\nvertex\n7\n007\n30\n```\n",
         "\ufeff7\r\n\r\n 007 \r\n\"30\"\r\n",
         "# depots\nDepot ID\n7\n007\n30 # north, east\n",
         "\"Ports\"\n\"node\",\"lanes\"\n7,1\n007,2\n30,3\n",
