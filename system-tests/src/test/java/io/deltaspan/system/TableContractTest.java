@@ -106,7 +106,7 @@ class TableContractTest {
   }
 
   /** A refusal has {@code cause} in its error. Without a cause, the table is read. */
-  private record Defect(String name, String text, @Nullable String cause) {
+  record Defect(String name, String text, @Nullable String cause) {
     @Override
     public String toString() {
       return name;

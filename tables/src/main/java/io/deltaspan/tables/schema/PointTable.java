@@ -224,12 +224,12 @@ public final class PointTable {
         .ifPresent(value -> notes.add(CsvIdNote.ESCAPED.describeExample(value)));
     StringBuilder text = new StringBuilder();
     for (int row = -1; row < vertices.size(); row++) {
-      for (TextColumn column : all) {
+      for (int index = 0; index < all.size(); index++) {
+        TextColumn column = all.get(index);
         String value = row < 0 ? column.name() : column.values().get(row);
         String field = value.isEmpty() ? "" : CsvText.encodeField(value, verbatim);
         // Without quotes, a first field such as #12 would start a comment.
-        text.append(column == all.getFirst() && Lines.isComment(field) ? '"' + field + '"' : field)
-            .append(',');
+        text.append(index == 0 && Lines.isComment(field) ? '"' + field + '"' : field).append(',');
       }
       text.setCharAt(text.length() - 1, '\n');
     }
