@@ -2,7 +2,9 @@ package io.deltaspan.format;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +13,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param weights the weight of each row; of a row with two arcs, the smaller one
  * @param arcCodes the rows' {@link ArcCodes}; null stands for zeros
+ * @param closureCodes the rows' {@link ClosureCodes}; null stands for zeros, and any other value
+ *     requires {@code arcCodes}
  */
 public record EdgeBatch(
-    long[] sources, long[] targets, long[] weights, long[] edgeIds, long @Nullable [] arcCodes) {
+    long[] sources,
+    long[] targets,
+    long[] weights,
+    long[] edgeIds,
+    long @Nullable [] arcCodes,
+    long @Nullable [] closureCodes) {
   /** The weight of a direction in which a row cannot be traveled. */
   public static final long NO_ARC = -1;
 
@@ -23,6 +32,12 @@ public record EdgeBatch(
   /** Creates rows with one weight each. */
   public EdgeBatch(long[] sources, long[] targets, long[] weights, long[] edgeIds) {
     this(sources, targets, weights, edgeIds, null);
+  }
+
+  /** Creates rows without suspended arcs. */
+  public EdgeBatch(
+      long[] sources, long[] targets, long[] weights, long[] edgeIds, long @Nullable [] arcCodes) {
+    this(sources, targets, weights, edgeIds, arcCodes, null);
   }
 
   /** Creates rows of a directed graph. One of each row's weights may be {@link #NO_ARC}. */
@@ -53,14 +68,15 @@ public record EdgeBatch(
         columns.get(1),
         columns.get(2),
         columns.get(3),
-        columns.size() > REQUIRED_COLUMN_COUNT ? columns.get(REQUIRED_COLUMN_COUNT) : null);
+        columns.size() > REQUIRED_COLUMN_COUNT ? columns.get(REQUIRED_COLUMN_COUNT) : null,
+        columns.size() > REQUIRED_COLUMN_COUNT + 1 ? columns.getLast() : null);
   }
 
   /** Returns the required columns, and then the optional ones that this batch has. */
   public List<long[]> listColumns() {
-    return arcCodes == null
-        ? List.of(sources, targets, weights, edgeIds)
-        : List.of(sources, targets, weights, edgeIds, arcCodes);
+    return Stream.of(sources, targets, weights, edgeIds, arcCodes, closureCodes)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Applies {@code function} to every column, for example to select rows. */
@@ -73,7 +89,17 @@ public record EdgeBatch(
   }
 
   public EdgeBatch withEndpoints(long[] newSources, long[] newTargets) {
-    return new EdgeBatch(newSources, newTargets, weights, edgeIds, arcCodes);
+    return new EdgeBatch(newSources, newTargets, weights, edgeIds, arcCodes, closureCodes);
+  }
+
+  public EdgeBatch withClosureCodes(long[] codes) {
+    return new EdgeBatch(
+        sources,
+        targets,
+        weights,
+        edgeIds,
+        arcCodes == null ? new long[codes.length] : arcCodes,
+        codes);
   }
 
   /**

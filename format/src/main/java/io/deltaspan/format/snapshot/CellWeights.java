@@ -6,6 +6,7 @@ import io.deltaspan.common.PatchedColumn;
 import io.deltaspan.common.PatchedView;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.format.ArcCodes;
+import io.deltaspan.format.ClosureCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.WeightFormat;
@@ -21,15 +22,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param weights of a row with two arcs, the smaller one; a closed row keeps its last weight
  * @param arcCodes the rows' {@link ArcCodes}; null stands for zeros
- * @param closed the positions of the removed rows
+ * @param closed the positions of the rows without an open arc. One without a suspended arc is
+ *     removed
+ * @param suspendedArcs the indexes of the arcs that only their weight closes. Without a direction
+ *     column that holds for every missing arc, so only those of closed rows are listed
  */
-public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet closed) {
+public record CellWeights(
+    long[] weights, long @Nullable [] arcCodes, BitSet closed, BitSet suspendedArcs) {
   private static final String TOPOLOGY = "topology";
   private static final String WEIGHTS = "weights";
 
   // Each is both a section and a feature flag.
   private static final String ARC_CODES = "arc_codes";
   private static final String CLOSED = "closed";
+  private static final String SUSPENDED_ARCS = "suspended_arcs";
+
+  /** Creates weights without suspended arcs. */
+  public CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet closed) {
+    this(weights, arcCodes, closed, new BitSet());
+  }
 
   /** Encoded weights, read in place. */
   public record View(
@@ -42,7 +53,7 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
     /** Fails like {@link CellWeights#decode}. */
     public static View open(byte[] content, UUID topologyDigest, boolean directed) {
       Part part = openPart(content, topologyDigest);
-      BitSet closed = readClosed(part);
+      BitSet closed = readIndexes(part, CLOSED);
       return new View(
           new PatchedView(part.openSection(WEIGHTS)),
           part.hasSection(ARC_CODES) ? new PatchedView(part.openSection(ARC_CODES)) : null,
@@ -78,6 +89,25 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
         ? EdgeBatch.NO_ARC
         : ArcCodes.decodeWeight(
             weights[row], arcCodes == null ? 0 : arcCodes[row], (arcIndex & 1) == 1);
+  }
+
+  /** Returns whether no update can open {@code row}. */
+  public boolean isRemoved(int row) {
+    return closed.get(row) && !suspendedArcs.get(2 * row) && !suspendedArcs.get(2 * row + 1);
+  }
+
+  /** Returns a new set with the positions of the rows that are {@link #isRemoved removed}. */
+  public BitSet listRemovedRows() {
+    BitSet removed = new BitSet();
+    closed.stream().filter(this::isRemoved).forEach(removed::set);
+    return removed;
+  }
+
+  /** Applies one of the {@link ClosureCodes} to {@code row}, which is open. */
+  public void applyClosure(int row, long closureCode) {
+    suspendedArcs.set(2 * row, (closureCode & ClosureCodes.FORWARD_SUSPENDED) != 0);
+    suspendedArcs.set(2 * row + 1, (closureCode & ClosureCodes.REVERSE_SUSPENDED) != 0);
+    closed.set(row, (closureCode & ClosureCodes.ROW_CLOSED) != 0);
   }
 
   public int countOpenRows() {
@@ -121,7 +151,8 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
   }
 
   public long getMemoryBytes() {
-    return (arcCodes == null ? 8L : 16L) * weights.length + closed.size() / Byte.SIZE;
+    return (arcCodes == null ? 8L : 16L) * weights.length
+        + (closed.size() + suspendedArcs.size()) / Byte.SIZE;
   }
 
   /** Encodes the weights of the topology that has {@code topologyDigest}. */
@@ -133,11 +164,16 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
       part.requireFeature(ARC_CODES);
       PatchedColumn.writeLongs(part.openSection(ARC_CODES), arcCodes);
     }
-    if (!closed.isEmpty()) {
-      part.requireFeature(CLOSED);
-      PatchedColumn.writeAscendingInts(part.openSection(CLOSED), closed.stream().toArray());
-    }
+    writeIndexes(part, CLOSED, closed);
+    writeIndexes(part, SUSPENDED_ARCS, suspendedArcs);
     return part.encode();
+  }
+
+  private static void writeIndexes(Part.Writer part, String section, BitSet indexes) {
+    if (!indexes.isEmpty()) {
+      part.requireFeature(section);
+      PatchedColumn.writeAscendingInts(part.openSection(section), indexes.stream().toArray());
+    }
   }
 
   /** Fails unless {@code content} was written for the topology that has {@code topologyDigest}. */
@@ -146,11 +182,12 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
     return new CellWeights(
         PatchedColumn.readLongs(part.openSection(WEIGHTS)),
         part.hasSection(ARC_CODES) ? PatchedColumn.readLongs(part.openSection(ARC_CODES)) : null,
-        readClosed(part));
+        readIndexes(part, CLOSED),
+        readIndexes(part, SUSPENDED_ARCS));
   }
 
   private static Part openPart(byte[] content, UUID topologyDigest) {
-    Part part = new Part(content, "cell weights", Set.of(ARC_CODES, CLOSED));
+    Part part = new Part(content, "cell weights", Set.of(ARC_CODES, CLOSED, SUSPENDED_ARCS));
     UUID storedDigest = part.openSection(TOPOLOGY).getUuid();
     if (!storedDigest.equals(topologyDigest)) {
       throw new DeltaspanException(
@@ -160,11 +197,12 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
     return part;
   }
 
-  private static BitSet readClosed(Part part) {
-    BitSet closed = new BitSet();
-    if (part.hasSection(CLOSED)) {
-      Arrays.stream(PatchedColumn.readAscendingInts(part.openSection(CLOSED))).forEach(closed::set);
+  private static BitSet readIndexes(Part part, String section) {
+    BitSet indexes = new BitSet();
+    if (part.hasSection(section)) {
+      Arrays.stream(PatchedColumn.readAscendingInts(part.openSection(section)))
+          .forEach(indexes::set);
     }
-    return closed;
+    return indexes;
   }
 }

@@ -5,6 +5,7 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.CellAttributes;
 import io.deltaspan.format.snapshot.CellTopology;
+import io.deltaspan.format.snapshot.CellWeights;
 import io.deltaspan.format.snapshot.EdgeAttribute;
 import io.deltaspan.format.snapshot.EdgeDirectory;
 import io.deltaspan.format.snapshot.EdgeEntries;
@@ -25,7 +26,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -41,13 +41,14 @@ public final class AttributeWriter {
   private final Exchange exchange;
   private final LoadMemory memory;
   private final @Nullable BaseSnapshot base;
-  private final @Nullable ValueTable edges;
-  private final @Nullable ValueTable updates;
+  private final List<ValueTable> updates;
   private final List<ValueTable> tables;
   private final List<EdgeAttribute> oldAttributes;
   private final List<String> names;
   private final SortedMap<Integer, SpillBuffer> edgeIdsOfCell = new TreeMap<>();
-  private final Map<Integer, BitSet> closedRowsOfCell = new HashMap<>();
+
+  /** With {@link #updates}: of each cell whose weights this worker has written. */
+  private final Map<Integer, BitSet> removedRowsOfCell = new HashMap<>();
 
   /** {@code edges} are those of a load, or the added ones. */
   public AttributeWriter(
@@ -55,14 +56,13 @@ public final class AttributeWriter {
       LoadMemory memory,
       @Nullable BaseSnapshot base,
       @Nullable ValueTable edges,
-      @Nullable ValueTable updates) {
+      List<ValueTable> updates) {
     this.worker = worker;
     this.memory = memory;
     this.base = base;
-    this.edges = edges;
     this.updates = updates;
     exchange = worker.getExchange();
-    tables = Stream.concat(Stream.ofNullable(updates), Stream.ofNullable(edges)).toList();
+    tables = Stream.concat(updates.stream(), Stream.ofNullable(edges)).toList();
     oldAttributes = base == null ? List.of() : base.columns().attributes();
     names =
         edges != null ? edges.getNames() : oldAttributes.stream().map(EdgeAttribute::name).toList();
@@ -76,28 +76,13 @@ public final class AttributeWriter {
     }
   }
 
-  /** Registers the removed rows of a cell that this worker has edited. */
-  public void addClosedRows(int cell, BitSet closedRows) {
-    if (updates != null) {
-      closedRowsOfCell.put(cell, closedRows);
+  /**
+   * Registers the {@code weights} that this worker has written for {@code cell} in a derivation.
+   */
+  public void setRemovedRows(int cell, CellWeights weights) {
+    if (!updates.isEmpty()) {
+      removedRowsOfCell.put(cell, weights.listRemovedRows());
     }
-  }
-
-  /** Returns the keys of a cell's rows. Those of removed rows are negative, and match no update. */
-  private SpillBuffer selectKeys(int cell, SpillBuffer edgeIds) {
-    BitSet closedRows = closedRowsOfCell.get(cell);
-    if (closedRows == null
-        && base != null
-        && updates != null
-        && Objects.requireNonNull(base.layout().layers()).closedEdgeCount() > 0) {
-      closedRows = SnapshotReader.open(base.parts()).readRows(cell).weights().closed();
-    }
-    if (closedRows == null || closedRows.isEmpty()) {
-      return edgeIds;
-    }
-    long[] keys = edgeIds.readLongs();
-    closedRows.stream().forEach(row -> keys[row] = ~keys[row]);
-    return memory.store().storeLongs(keys);
   }
 
   /** Collective: writes the layer of the snapshot that has {@code layout}. */
@@ -161,7 +146,7 @@ public final class AttributeWriter {
     }
     WeightRange ownRange =
         tables.stream()
-            .flatMap(table -> table.streamMaxMantissas(index))
+            .flatMap(table -> table.streamMaxMantissas(names.get(index)))
             .map(WeightRange::new)
             .reduce(new WeightRange(maxMantissas), WeightRange::mergeRange);
     WeightRange range =
@@ -210,13 +195,11 @@ public final class AttributeWriter {
   /** Collective: registers the own cells whose topology stays, but whose values may change. */
   private void addUpdatedCells(BaseSnapshot base, boolean addsAll) {
     long[] flags = new long[base.layout().countCells()];
-    if (addsAll
-        || (updates != null
-            && updates.getRowCount() > base.layout().edgeCount() / EDGES_PER_LOOKUP)) {
+    if (addsAll || countRows(updates) > base.layout().edgeCount() / EDGES_PER_LOOKUP) {
       Arrays.fill(flags, 1);
-    } else if (updates != null) {
-      updates
-          .streamKeys()
+    } else if (!updates.isEmpty()) {
+      updates.stream()
+          .flatMap(ValueTable::streamKeys)
           .forEach(
               ids ->
                   findEntries(base, Arrays.stream(ids).sorted().toArray())
@@ -262,54 +245,79 @@ public final class AttributeWriter {
                 .toArray());
   }
 
-  /** Collective. The rows of {@link #edges} are numbered after those of {@link #updates}. */
+  private static long countRows(List<ValueTable> tables) {
+    return tables.stream().mapToLong(ValueTable::getRowCount).sum();
+  }
+
+  /** Collective. The rows are numbered through all {@link #tables}. */
   private ValueJoin joinTables(List<EdgeAttribute> attributes) {
     List<WeightFormat> formats = attributes.stream().map(EdgeAttribute::format).toList();
-    long updateCount = updates == null ? 0 : updates.getRowCount();
     ValueJoin join =
         new ValueJoin(
             exchange,
             memory,
             attributes.stream().mapToLong(EdgeAttribute::maxValue).toArray(),
-            tables.stream().mapToLong(ValueTable::getRowCount).sum(),
+            countRows(tables),
             handler -> {
-              if (updates != null) {
-                updates.takeRows(formats, handler);
-              }
-              if (edges != null) {
-                edges.takeRows(
-                    formats,
-                    (firstRow, keys, values) ->
-                        handler.handleChunk(updateCount + firstRow, keys, values));
+              for (int index = 0; index < tables.size(); index++) {
+                long offset = countRows(tables.subList(0, index));
+                tables
+                    .get(index)
+                    .takeRows(
+                        names,
+                        formats,
+                        (firstRow, keys, values) ->
+                            handler.handleChunk(offset + firstRow, keys, values));
               }
             });
     ValueJoin.FirstRows rows =
         join.joinCells(
             edgeIdsOfCell.entrySet().stream()
-                .map(cell -> selectKeys(cell.getKey(), cell.getValue()))
+                .map(cell -> maskRemovedRows(cell.getKey(), cell.getValue()))
                 .toList(),
             false);
-    refuseRow(rows.conflicting(), updateCount, "another row gives this edge_id the same attribute");
+    refuseRow(rows.conflicting(), "another row gives this edge_id the same attribute");
     refuseRow(
         rows.empty(),
-        updateCount,
         "the edge lacks a value for one of the attributes %s; write 0 if it has none"
             .formatted(String.join(", ", names)));
-    // A row of an edge list is in no cell if it has no arc.
-    refuseRow(
-        rows.unmatched() < updateCount ? rows.unmatched() : ValueJoin.NO_ROW,
-        updateCount,
-        "the edge_id is not in the base snapshot, or this derivation removes its edge");
+    // A skipped row of an edge list or of a weight update is in no cell.
+    if (rows.unmatched()
+        < countRows(updates.stream().takeWhile(table -> !table.holdsWeights()).toList())) {
+      refuseRow(
+          rows.unmatched(),
+          "the edge_id is not in the base snapshot, or this derivation removes its edge");
+    }
     return join;
   }
 
-  private void refuseRow(long rowIndex, long updateCount, String cause) {
-    if (rowIndex != ValueJoin.NO_ROW) {
-      String line =
-          rowIndex < updateCount
-              ? tables.getFirst().locateRow(rowIndex)
-              : tables.getLast().locateRow(rowIndex - updateCount);
-      throw InvalidRowException.createError(line + ": " + cause);
+  /**
+   * Returns the {@code edgeIds} of {@code cell}, with a key that no update has for each removed
+   * row.
+   */
+  private SpillBuffer maskRemovedRows(int cell, SpillBuffer edgeIds) {
+    if (base == null || updates.isEmpty()) {
+      return edgeIds;
+    }
+    BitSet removedRows = removedRowsOfCell.remove(cell);
+    if (removedRows == null) {
+      removedRows = SnapshotReader.open(base.parts()).readWeights(cell).listRemovedRows();
+    }
+    if (removedRows.isEmpty()) {
+      return edgeIds;
+    }
+    long[] keys = edgeIds.readLongs();
+    removedRows.stream().forEach(row -> keys[row] = ~keys[row]);
+    return memory.store().storeLongs(keys);
+  }
+
+  private void refuseRow(long rowIndex, String cause) {
+    long tableRowIndex = rowIndex;
+    for (ValueTable table : tables) {
+      if (tableRowIndex < table.getRowCount()) {
+        throw InvalidRowException.createError(table.locateRow(tableRowIndex) + ": " + cause);
+      }
+      tableRowIndex -= table.getRowCount();
     }
   }
 }

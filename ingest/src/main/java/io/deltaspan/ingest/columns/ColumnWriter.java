@@ -33,7 +33,7 @@ public record ColumnWriter(
       LoadedEdges edges) {
     Integer textSeed = edges.names() == null ? null : edges.names().getSeed();
     AttributeWriter attributes =
-        new AttributeWriter(worker, memory, null, edges.attributes(), null);
+        new AttributeWriter(worker, memory, null, edges.attributes(), List.of());
     List<String> notes = new ArrayList<>();
     ValueTable vertices =
         request == null
@@ -54,7 +54,7 @@ public record ColumnWriter(
       TableReader reader,
       BaseSnapshot base,
       @Nullable ValueTable addedEdges,
-      @Nullable ValueTable attributeUpdates) {
+      List<ValueTable> attributeUpdates) {
     Integer textSeed = base.textIds() == null ? null : base.textIds().seed();
     List<String> notes = new ArrayList<>();
     return new ColumnWriter(

@@ -84,6 +84,7 @@ public final class CoordinateWriter {
             handler -> {
               if (table != null) {
                 table.takeRows(
+                    table.getNames(),
                     List.of(WeightFormat.FLOAT64, WeightFormat.FLOAT64),
                     (firstRow, keys, values) -> {
                       encodeRows(firstRow, values);

@@ -9,9 +9,11 @@ import java.util.function.UnaryOperator;
 /**
  * An added row on its way to its cells.
  *
- * @param weight with {@code arcCode} as in {@link io.deltaspan.format.EdgeBatch}
+ * @param weight with {@code arcCode} and {@code closureCode} as in {@link
+ *     io.deltaspan.format.EdgeBatch}
  */
-record AddedEdge(long edgeId, long weight, long arcCode, Endpoint source, Endpoint target) {
+record AddedEdge(
+    long edgeId, long weight, long arcCode, long closureCode, Endpoint source, Endpoint target) {
   /**
    * A vertex.
    *
@@ -64,16 +66,18 @@ record AddedEdge(long edgeId, long weight, long arcCode, Endpoint source, Endpoi
   }
 
   AddedEdge mapEndpoints(UnaryOperator<Endpoint> function) {
-    return new AddedEdge(edgeId, weight, arcCode, function.apply(source), function.apply(target));
+    return new AddedEdge(
+        edgeId, weight, arcCode, closureCode, function.apply(source), function.apply(target));
   }
 
   void write(ByteWriter output) {
-    source.write(output.putLong(edgeId).putLong(weight).putLong(arcCode));
+    source.write(output.putLong(edgeId).putLong(weight).putLong(arcCode).putLong(closureCode));
     target.write(output);
   }
 
   static AddedEdge read(ByteReader input) {
     return new AddedEdge(
+        input.getLong(),
         input.getLong(),
         input.getLong(),
         input.getLong(),

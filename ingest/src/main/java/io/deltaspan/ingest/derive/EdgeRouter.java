@@ -88,6 +88,7 @@ final class EdgeRouter {
                 batch.edgeIds()[row],
                 batch.weights()[row],
                 batch.arcCodes() == null ? 0 : batch.arcCodes()[row],
+                batch.closureCodes() == null ? 0 : batch.closureCodes()[row],
                 locator.apply(batch.sources()[row]),
                 locator.apply(batch.targets()[row]));
         (Math.min(edge.source().cell(), edge.target().cell()) == Endpoint.NONE
@@ -104,7 +105,7 @@ final class EdgeRouter {
         .mapToObj(locator)
         .filter(vertex -> vertex.cell() == Endpoint.NONE)
         .forEach(
-            vertex -> unplacedEdges.add(new AddedEdge(-1, EdgeBatch.NO_ARC, 0, vertex, vertex)));
+            vertex -> unplacedEdges.add(new AddedEdge(-1, EdgeBatch.NO_ARC, 0, 0, vertex, vertex)));
     ChangeReader.requireCapacity(
         "added edges at new vertices",
         Reductions.sumValue(exchange, unplacedEdges.size()),

@@ -41,7 +41,7 @@ record HubPromotions(int firstHubIndex, long[] vertexIds) {
               CellTopology cell = rows.topology();
               int[] degrees = new int[cell.vertexIds().length];
               for (int row = 0; row < cell.getRowCount(); row++) {
-                if (!rows.weights().closed().get(row)) {
+                if (!rows.weights().isRemoved(row)) {
                   degrees[cell.sources()[row]]++;
                   degrees[cell.targets()[row]]++;
                 }

@@ -27,7 +27,7 @@ final class RowMerger {
   private final int[] targets;
   private final long[] weights;
   private final long @Nullable [] codes;
-  private final BitSet closed = new BitSet();
+  private final CellWeights merged;
   private int rowCount;
   private int addedCount;
 
@@ -56,6 +56,7 @@ final class RowMerger {
         old.weights().arcCodes() != null
             || addedEdges.stream().anyMatch(edge -> edge.arcCode() != 0);
     codes = hasCodes ? new long[length] : null;
+    merged = new CellWeights(weights, codes, new BitSet());
   }
 
   CellRows mergeRows(CellLayout layout, long[] vertexIds) {
@@ -77,9 +78,7 @@ final class RowMerger {
       }
     }
     appendEdgesUpTo(Long.MAX_VALUE);
-    return new CellRows(
-        new CellTopology(layout, vertexIds, edgeIds, sources, targets),
-        new CellWeights(weights, codes, closed));
+    return new CellRows(new CellTopology(layout, vertexIds, edgeIds, sources, targets), merged);
   }
 
   private void appendEdgesUpTo(long maxEdgeId) {
@@ -94,6 +93,7 @@ final class RowMerger {
       if (codes != null) {
         codes[rowCount] = edge.arcCode();
       }
+      merged.applyClosure(rowCount, edge.closureCode());
     }
   }
 
@@ -106,7 +106,10 @@ final class RowMerger {
     }
     renumberEnds(old.topology().sources(), start, end, sources);
     renumberEnds(old.topology().targets(), start, end, targets);
-    old.weights().closed().get(start, end).stream().forEach(row -> closed.set(rowCount + row));
+    old.weights().closed().get(start, end).stream()
+        .forEach(row -> merged.closed().set(rowCount + row));
+    old.weights().suspendedArcs().get(2 * start, 2 * end).stream()
+        .forEach(arc -> merged.suspendedArcs().set(2 * rowCount + arc));
     rowCount += end - start;
   }
 

@@ -71,7 +71,7 @@ public final class SnapshotDeriver {
       SnapshotColumns columns,
       List<String> notes) {}
 
-  /** A large derivation drops the closed rows once there is more than one per this many edges. */
+  /** A large derivation drops the removed rows once there is more than one per this many edges. */
   private static final int EDGES_PER_CLOSED_EDGE = 16;
 
   private final Worker worker;
@@ -89,6 +89,7 @@ public final class SnapshotDeriver {
   private final SnapshotWriter writer;
   private final ColumnWriter columns;
   private int writtenCellCount;
+  private long ownIgnoredWeightCount;
 
   private SnapshotDeriver(
       Worker worker,
@@ -136,7 +137,7 @@ public final class SnapshotDeriver {
     router.findRepeatedIds(tables);
     ValueTable addedEdges = tables.isEmpty() ? null : tables.getLast().attributes;
     ColumnWriter columns =
-        ColumnWriter.forDerivation(reader, base, addedEdges, changes.readAttributeUpdates());
+        ColumnWriter.forDerivation(reader, base, addedEdges, changes.readAttributeUpdates(tables));
     return new SnapshotDeriver(worker, memory, base, tables, violations, columns, notes)
         .applyTables(
             router.listRoutedTables(),
@@ -155,7 +156,12 @@ public final class SnapshotDeriver {
               columnNames.putIfAbsent(role, name);
             }
           });
-      schema = schema.adoptWeightName(table);
+      schema = schema.adoptColumns(table);
+    }
+    boolean directed = base.layout().directed();
+    if (schema.hasWeightPerArc(directed) && !base.schema().hasWeightPerArc(directed)) {
+      notes.add(
+          "the snapshot now has reverse weights, so in later updates each weight column changes only its own direction");
     }
     WeightEditor weights =
         new WeightEditor(base, schema, findTable(Change.UPDATE_WEIGHTS), routedTables, violations);
@@ -181,6 +187,12 @@ public final class SnapshotDeriver {
     }
     LayoutBuilder totals = writeCells(weights, format);
     violations.refuseFirstViolation(tables);
+    long ignoredWeightCount = Reductions.sumValue(exchange, ownIgnoredWeightCount);
+    if (ignoredWeightCount > 0) {
+      notes.add(
+          "ignored %d weight(s) of directions that the direction column has closed"
+              .formatted(ignoredWeightCount));
+    }
     SnapshotLayout layout = finishSnapshot(totals);
     TextIds textIds = base.textIds();
     if (textIds != null && additions != null && additions.mayHaveOtherSpellings) {
@@ -249,7 +261,8 @@ public final class SnapshotDeriver {
       totals.removeCell(old);
       WeightEditor.Edit edit = weights.editCell(old, format);
       weights.releaseRows(cell);
-      BitSet droppedRows = compacts ? edit.weights().closed() : edit.replacedRows();
+      ownIgnoredWeightCount += edit.ignoredWeightCount();
+      BitSet droppedRows = compacts ? edit.weights().listRemovedRows() : edit.replacedRows();
       boolean keepsTopology = !editor.hasAdditions() && droppedRows.isEmpty();
       CellRows rows = new CellRows(old.topology(), edit.weights());
       // A table may repeat the weights that a cell already has.
@@ -260,17 +273,17 @@ public final class SnapshotDeriver {
           rows = editor.buildCell(rows, droppedRows);
           writeTopology(old.topology(), rows, editor);
         }
+        columns.attributes().setRemovedRows(cell, rows.weights());
         writtenCellCount++;
       }
       totals.addCell(rows);
-      columns.attributes().addClosedRows(cell, rows.weights().closed());
     }
     return totals;
   }
 
   /**
-   * Collective: all cells drop their closed rows together, so a cut edge always has both rows. That
-   * costs as much as a refresh, and so waits for a derivation that changes most cells anyway.
+   * Collective: all cells drop their removed rows together, so a cut edge always has both rows.
+   * That costs as much as a refresh, and so waits for a derivation that changes most cells anyway.
    */
   private boolean needsCompaction(WeightEditor weights) {
     ChangeTable removals = findTable(Change.REMOVE_EDGES);

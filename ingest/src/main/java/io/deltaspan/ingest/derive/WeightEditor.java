@@ -29,8 +29,11 @@ final class WeightEditor {
    * The new weights of a cell, by its old positions.
    *
    * @param replacedRows the closed rows whose ids are added again
+   * @param ignoredWeightCount the weights for arcs that a direction closes, without those of a cut
+   *     edge's second row
    */
-  record Edit(CellWeights weights, BitSet replacedRows, boolean changesWeights) {}
+  record Edit(
+      CellWeights weights, BitSet replacedRows, boolean changesWeights, int ignoredWeightCount) {}
 
   private final WeightFormat baseFormat;
   private final WeightFormat updateFormat;
@@ -41,7 +44,9 @@ final class WeightEditor {
   /** Whether an update's weight is that of the forward arc, and not of all arcs. */
   private final boolean weightIsForward;
 
+  /** Whether no direction column closes an arc, so that a weight opens any. */
   private final boolean opensArcs;
+
   private final boolean refusesClosures;
   private final boolean refusesMissingWeights;
 
@@ -99,9 +104,10 @@ final class WeightEditor {
     long[] codes = edit.codes;
     boolean hasCodes = codes != null && Arrays.stream(codes).anyMatch(code -> code != 0);
     return new Edit(
-        new CellWeights(edit.weights, hasCodes ? codes : null, edit.closed),
+        new CellWeights(edit.weights, hasCodes ? codes : null, edit.closed, edit.suspendedArcs),
         edit.replacedRows,
-        edit.changesWeights || !format.hasEncodingOf(baseFormat));
+        edit.changesWeights || !format.hasEncodingOf(baseFormat),
+        edit.ignoredWeightCount);
   }
 
   private final class CellEdit {
@@ -109,17 +115,22 @@ final class WeightEditor {
     private final LongUnaryOperator converter;
     private final long[] weights;
     private long @Nullable [] codes;
+    private final CellWeights old;
     private final BitSet closed;
+    private final BitSet suspendedArcs;
     private final BitSet replacedRows = new BitSet();
     private final boolean[] isMatched;
     private boolean changesWeights;
+    private int ignoredWeightCount;
 
     CellEdit(CellTopology topology, CellWeights old, LongUnaryOperator converter) {
       this.topology = topology;
       this.converter = converter;
       weights = old.weights();
       codes = old.arcCodes();
+      this.old = old;
       closed = old.closed();
+      suspendedArcs = old.suspendedArcs();
       isMatched = new boolean[weights.length];
     }
 
@@ -135,9 +146,12 @@ final class WeightEditor {
         boolean isStored = position < edgeIds.length && edgeIds[position] == ids[row];
         if (isStored && isMatched[position]) {
           violations.addViolation(Kind.REPEATED_ID, ids[row]);
-        } else if (isStored && !closed.get(position)) {
+        } else if (isStored && values[row] == ChangeTable.ADDED && closed.get(position)) {
+          removeRow(position);
+          replacedRows.set(position);
+        } else if (isStored && !old.isRemoved(position)) {
           isMatched[position] = true;
-          if (hasPlainRows && values[row] >= 0) {
+          if (hasPlainRows && values[row] >= 0 && !closed.get(position)) {
             long weight = converter.applyAsLong(values[row]);
             changesWeights |= weight != weights[position];
             weights[position] = weight;
@@ -149,17 +163,15 @@ final class WeightEditor {
               reverseValues == null ? ChangeTable.UNCHANGED : reverseValues[row]);
         } else if (ChangeTable.requiresEdge(values[row])) {
           violations.addViolation(Kind.UNKNOWN_ID, ids[row]);
-        } else if (isStored && values[row] == ChangeTable.ADDED) {
-          replacedRows.set(position);
         }
       }
     }
 
     private void applyRow(int position, long value, long reverseValue) {
-      if (value >= NO_ARC || value == ChangeTable.UNCHANGED) {
+      if (value >= NO_ARC || value == ChangeTable.UNCHANGED || value == ChangeTable.CLOSED) {
         updateRow(position, value, reverseValue);
       } else if (value == ChangeTable.REMOVED) {
-        closeRow(position);
+        removeRow(position);
       } else if (value == ChangeTable.ADDED) {
         violations.addViolation(Kind.EXISTING_ID, topology.edgeIds()[position]);
       } else if (topology.sources()[position] == topology.targets()[position]) {
@@ -170,21 +182,31 @@ final class WeightEditor {
 
     private void updateRow(int position, long value, long reverseValue) {
       long oldCode = codes == null ? 0 : codes[position];
-      long forward = ArcCodes.decodeWeight(weights[position], oldCode, false);
-      long reverse = ArcCodes.decodeWeight(weights[position], oldCode, true);
+      boolean wasClosed = closed.get(position);
+      long forward = wasClosed ? NO_ARC : ArcCodes.decodeWeight(weights[position], oldCode, false);
+      long reverse = wasClosed ? NO_ARC : ArcCodes.decodeWeight(weights[position], oldCode, true);
       if (refusesClosures && reverseValue == NO_ARC && (value < 0 || reverse != NO_ARC)) {
         violations.addViolation(Kind.UNCONFIRMED_CLOSURE, topology.edgeIds()[position]);
       }
       if (value == NO_ARC && !weightIsForward) {
-        if (refusesMissingWeights) {
+        if (refusesMissingWeights && !wasClosed) {
           violations.addViolation(Kind.MISSING_WEIGHT, topology.edgeIds()[position]);
         }
         return;
       }
-      forward = updateArc(forward, value);
-      reverse = updateArc(reverse, weightIsForward ? reverseValue : value);
-      if (forward == NO_ARC && reverse == NO_ARC) {
-        closeRow(position);
+      forward = updateArc(2 * position, forward, value == ChangeTable.CLOSED ? NO_ARC : value);
+      if (weightIsForward || reverse != NO_ARC) {
+        reverse = updateArc(2 * position + 1, reverse, weightIsForward ? reverseValue : value);
+      }
+      boolean isClosed = forward == NO_ARC && reverse == NO_ARC;
+      if (isClosed != wasClosed) {
+        closed.flip(position);
+        changesWeights = true;
+        if (opensArcs) {
+          suspendedArcs.set(2 * position, 2 * position + 2, isClosed);
+        }
+      }
+      if (isClosed) {
         return;
       }
       long weight = ArcCodes.selectSmallerWeight(forward, reverse);
@@ -197,13 +219,23 @@ final class WeightEditor {
       }
     }
 
-    private long updateArc(long oldWeight, long value) {
-      return value == ChangeTable.UNCHANGED || (oldWeight == NO_ARC && !opensArcs)
-          ? oldWeight
-          : converter.applyAsLong(value);
+    private long updateArc(int arcIndex, long oldWeight, long value) {
+      if (value == ChangeTable.UNCHANGED) {
+        return oldWeight;
+      }
+      if (!opensArcs) {
+        if (oldWeight == NO_ARC && !suspendedArcs.get(arcIndex)) {
+          boolean isPrimary = topology.sources()[arcIndex / 2] < topology.layout().getFirstGhost();
+          ignoredWeightCount += weightIsForward && value != NO_ARC && isPrimary ? 1 : 0;
+          return NO_ARC;
+        }
+        suspendedArcs.set(arcIndex, value == NO_ARC);
+      }
+      return converter.applyAsLong(value);
     }
 
-    private void closeRow(int position) {
+    private void removeRow(int position) {
+      suspendedArcs.clear(2 * position, 2 * position + 2);
       closed.set(position);
       changesWeights = true;
     }

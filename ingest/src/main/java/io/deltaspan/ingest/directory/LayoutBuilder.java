@@ -72,12 +72,14 @@ public final class LayoutBuilder {
       secondaryCount += (firstGhost - 1 - source) >>> 31;
     }
     long closedCount = closed.stream().filter(row -> sources[row] < firstGhost).count();
+    long removedCount =
+        rows.weights().listRemovedRows().stream().filter(row -> sources[row] < firstGhost).count();
     vertexCounts[layout.cellIndex()] += (long) sign * layout.ownedCount();
     rowCounts[layout.cellIndex()] += (long) sign * sources.length;
     totals =
         new Totals(
             totals.edgeCount + sign * (sources.length - secondaryCount - closedCount),
-            totals.closedEdgeCount + sign * closedCount,
+            totals.closedEdgeCount + sign * removedCount,
             totals.cutEdgeCount + sign * (secondaryCount - (closed.cardinality() - closedCount)),
             totals.hubCount + (long) sign * (layout.ownedCount() - layout.firstHub()),
             totals.boundaryCount + (long) sign * layout.boundaryCount());

@@ -5,7 +5,6 @@ import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.Hashing;
-import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
@@ -29,20 +28,20 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the parsed rows into the edges of the snapshot. It keeps only the endpoints of a row
- * without an arc, and refuses directions that contradict the request or that have two readings.
+ * Turns the parsed rows into the edges of the snapshot. It keeps only the endpoints of the rows
+ * that {@link RowSelector} skips, and refuses directions that contradict the request or that have
+ * two readings.
  */
 final class ArcCollector {
   /**
    * One worker's share of the rows.
    *
-   * @param skippedRows the endpoints of the rows that have no arc
+   * @param skippedRows the endpoints of the rows that are not stored
    * @param maxEdgeId the largest id of any worker's rows, with or without an arc
    */
   record Result(List<EdgeChunk> chunks, List<EdgeChunk> skippedRows, long maxEdgeId) {}
@@ -95,6 +94,10 @@ final class ArcCollector {
     List<EdgeChunk> chunks = new ArrayList<>();
     List<EdgeChunk> skippedRows = new ArrayList<>();
     long[] maxEdgeId = {-1};
+    long[] openRowCount = {0};
+    boolean hasDirections =
+        input.getColumns().listNames().containsKey(ColumnRole.DIRECTION)
+            || (base != null && base.hasColumn(ColumnRole.DIRECTION));
     input
         .getOwnChunks()
         .forEach(
@@ -102,12 +105,15 @@ final class ArcCollector {
               exchange.checkAborted();
               ParsedRows rows = parsed.takeBatch(format, input.getFirstRowIndex(chunk));
               inspectRows(chunk, rows, format);
-              EdgeBatch edges = selectEdges(rows);
+              RowSelector selector =
+                  new RowSelector(input.getLayout(chunk), parsed, rows, directed, hasDirections);
+              EdgeBatch edges = selector.selectEdges();
+              openRowCount[0] += selector.countOpenRows();
               for (long edgeId : rows.edgeIds()) {
                 maxEdgeId[0] = Math.max(maxEdgeId[0], edgeId);
               }
               if (edges.getEdgeCount() < rows.edgeIds().length) {
-                skippedRows.add(storeSkippedRows(rows, store));
+                skippedRows.add(EdgeChunk.storeColumns(store, selector.listSkippedEndpoints()));
               }
               if (format.float64()) {
                 span.addEdges(edges);
@@ -118,8 +124,7 @@ final class ArcCollector {
             });
     validateRows();
     input.getOwnChunks().clear();
-    long edgeCount =
-        Reductions.sumValue(exchange, chunks.stream().mapToLong(EdgeChunk::edgeCount).sum());
+    long edgeCount = Reductions.sumValue(exchange, openRowCount[0]);
     if (edgeCount == 0 && base == null) {
       throw createError("the input contains no edges, because no row has an arc with a weight");
     }
@@ -240,45 +245,5 @@ final class ArcCollector {
   private static ParsedInput.Finder createFinder(Map<Chunk, Integer> rows) {
     return (chunk, _) ->
         rows.containsKey(chunk) ? OptionalInt.of(rows.get(chunk)) : OptionalInt.empty();
-  }
-
-  private boolean hasArc(ParsedRows rows, int row) {
-    long[] reverse = rows.reverseWeights();
-    return rows.weights()[row] != NO_ARC || (directed && reverse != null && reverse[row] != NO_ARC);
-  }
-
-  private EdgeChunk storeSkippedRows(ParsedRows rows, SpillStore store) {
-    int[] skipped =
-        IntStream.range(0, rows.edgeIds().length).filter(row -> !hasArc(rows, row)).toArray();
-    return EdgeChunk.storeColumns(
-        store,
-        List.of(
-            RadixSort.permute(rows.sources(), skipped),
-            RadixSort.permute(rows.targets(), skipped)));
-  }
-
-  private EdgeBatch selectEdges(ParsedRows rows) {
-    long[] forward = rows.weights();
-    long[] reverse = directed ? rows.reverseWeights() : null;
-    int[] kept = new int[forward.length];
-    int keptCount = 0;
-    for (int row = 0; row < forward.length; row++) {
-      if (hasArc(rows, row)) {
-        kept[keptCount++] = row;
-      }
-    }
-    int count = keptCount;
-    UnaryOperator<long[]> select =
-        column ->
-            count == column.length
-                ? column
-                : Arrays.stream(kept, 0, count).mapToLong(row -> column[row]).toArray();
-    long[] sources = select.apply(rows.sources());
-    long[] targets = select.apply(rows.targets());
-    long[] edgeIds = select.apply(rows.edgeIds());
-    return reverse == null
-        ? new EdgeBatch(sources, targets, select.apply(forward), edgeIds)
-        : EdgeBatch.fromTwoWayRows(
-            sources, targets, select.apply(forward), select.apply(reverse), edgeIds);
   }
 }

@@ -34,6 +34,11 @@ public record BaseSnapshot(
     return new BaseSnapshot(layout, textIds, schema, columns, parts, ranks, rankOfEdgeShard);
   }
 
+  BaseSnapshot withSchema(InputSchema newSchema) {
+    return new BaseSnapshot(
+        layout, textIds, newSchema, columns, parts, rankOfCell, rankOfEdgeShard);
+  }
+
   public EdgeDirectory openEdgeDirectory() {
     return EdgeDirectory.open(parts, Objects.requireNonNull(layout.layers()));
   }

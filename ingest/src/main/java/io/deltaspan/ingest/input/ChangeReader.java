@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the files of a derivation with the parsers and checks of a load, and with the columns and
@@ -62,13 +61,61 @@ public final class ChangeReader {
     memory = reader.memory;
   }
 
-  /** Collective: reads the files of {@code --update-attributes}, if the request has any. */
-  public @Nullable ValueTable readAttributeUpdates() {
-    Change change = Change.UPDATE_ATTRIBUTES;
-    LoadRequest selected = reader.request.selectChange(change);
-    if (selected.files().isEmpty()) {
-      return null;
+  /**
+   * Collective: returns the tables that change attributes of the base's edges: that of {@code
+   * --update-attributes}, and the new weights in {@code tables} whose column is also an attribute.
+   */
+  public List<ValueTable> readAttributeUpdates(List<ChangeTable> tables) {
+    List<ValueTable> updates = new ArrayList<>();
+    List<String> names = base.columns().listAttributeNames();
+    if (reader.request.hasChange(Change.UPDATE_ATTRIBUTES)) {
+      updates.add(readAttributes(reader, Change.UPDATE_ATTRIBUTES, names, notes));
     }
+    for (ChangeTable table : tables) {
+      if (table.change == Change.UPDATE_WEIGHTS) {
+        List<String> linkedNames =
+            selectWeightAttributes(
+                table,
+                names.stream()
+                    .filter(name -> updates.stream().noneMatch(update -> update.hasColumn(name)))
+                    .toList());
+        if (!linkedNames.isEmpty()) {
+          updates.add(
+              readAttributes(reader.withoutDigester(), table.change, linkedNames, new ArrayList<>())
+                  .markAsWeights());
+        }
+      }
+    }
+    return updates;
+  }
+
+  /** Returns those of {@code names} that are a weight column of both the load and {@code table}. */
+  private List<String> selectWeightAttributes(ChangeTable table, List<String> names) {
+    List<String> selected = new ArrayList<>();
+    for (String name : names) {
+      AttributeColumns attribute = new AttributeColumns(List.of(name), false);
+      for (ColumnRole role : List.of(ColumnRole.WEIGHT, ColumnRole.REVERSE_WEIGHT)) {
+        String columnName = table.columnNames.get(role);
+        if (columnName == null
+            || base.schema().columns().listNames(role).stream().noneMatch(attribute::hasName)) {
+          continue;
+        }
+        if (attribute.hasName(columnName)) {
+          selected.add(name);
+        } else {
+          notes.add(
+              "the attribute %s keeps its values, since the new weights have another column name"
+                  .formatted(name));
+        }
+      }
+    }
+    return selected;
+  }
+
+  /** Collective: reads the attributes {@code names} from the files of {@code change}. */
+  private ValueTable readAttributes(
+      TableReader tableReader, Change change, List<String> names, List<String> tableNotes) {
+    LoadRequest selected = reader.request.selectChange(change);
     // The option may describe the new weights too.
     LoadRequest request =
         selected.withField(
@@ -77,8 +124,9 @@ public final class ChangeReader {
                 .flatMap(List::stream)
                 .filter(entry -> entry.matches("\\s*(edge_id|row_names)\\s*=.*"))
                 .toList());
-    ColumnResolver resolver = createResolver(change, request, base.schema().columns());
-    ParsedInput input = reader.readTable(change, request, resolver, notes);
+    ColumnResolver resolver =
+        createResolver(Change.UPDATE_ATTRIBUTES, request, base.schema().columns(), names);
+    ParsedInput input = tableReader.readTable(change, request, resolver, tableNotes);
     new ChangeValidator(base, request, resolver, input, resolver.getValues()).validateAttributes();
     return ValueTable.collectAttributes(
         worker.getExchange(), input, resolver.getValues(), memory.store());
@@ -93,9 +141,9 @@ public final class ChangeReader {
       LoadRequest selected =
           request.selectChange(change).withField("directed", base.layout().directed());
       if (!selected.files().isEmpty()) {
-        Optional<ChangeTable> table = readTable(change, selected, schema.columns());
+        Optional<ChangeTable> table = readTable(change, selected, schema);
         table.ifPresent(tables::add);
-        schema = table.map(schema::adoptWeightName).orElse(schema);
+        schema = table.map(schema::adoptColumns).orElse(schema);
       }
     }
     return tables;
@@ -108,7 +156,8 @@ public final class ChangeReader {
         : completed;
   }
 
-  private ColumnResolver createResolver(Change change, LoadRequest request, BaseColumns columns) {
+  private ColumnResolver createResolver(
+      Change change, LoadRequest request, BaseColumns columns, List<String> attributeNames) {
     LoadRequest completed = completeRequest(request, change);
     // The default weight of a base with a weight column is only for single rows.
     LoadRequest weighted = columns.listNames(ColumnRole.WEIGHT).isEmpty() ? completed : request;
@@ -123,16 +172,17 @@ public final class ChangeReader {
         kind,
         reader.request.selectColumnOption(change),
         request.columns(),
-        parseOptions(change, completed),
+        parseOptions(change, completed, attributeNames),
         weighted.defaultWeight() != null,
         columns,
         base.layout().directed());
   }
 
   private Optional<ChangeTable> readTable(
-      Change change, LoadRequest ownRequest, BaseColumns baseColumns) {
+      Change change, LoadRequest ownRequest, InputSchema schema) {
     LoadRequest request = completeRequest(ownRequest, change);
-    ColumnResolver resolver = createResolver(change, ownRequest, baseColumns);
+    List<String> attributeNames = base.columns().listAttributeNames();
+    ColumnResolver resolver = createResolver(change, ownRequest, schema.columns(), attributeNames);
     Exchange exchange = worker.getExchange();
     ValueOptions options = resolver.getValues();
     ParsedInput input = reader.parseFiles(request, resolver, options);
@@ -140,14 +190,15 @@ public final class ChangeReader {
         && Boolean.TRUE.equals(options.decimalComma())
         && hasOtherOrigin(input)) {
       input.discardRows();
-      options = parseOptions(change, request.withField("decimal_separator", null));
+      options = parseOptions(change, request.withField("decimal_separator", null), attributeNames);
       input = reader.parseFiles(request, resolver, options);
     }
     reader.validateTable(change, input, resolver, options, notes);
     if (input.getRowCount() == 0) {
       return Optional.empty();
     }
-    ChangeValidator validator = new ChangeValidator(base, ownRequest, resolver, input, options);
+    ChangeValidator validator =
+        new ChangeValidator(base.withSchema(schema), ownRequest, resolver, input, options);
     validator.validateDirections(change, InputReader.isOneWayExport(exchange, input));
 
     validator.validateTable(change);
@@ -159,6 +210,10 @@ public final class ChangeReader {
     } else {
       table.hasUnconfirmedReverseWeight =
           input.getColumns().hasLayout(validator::hasUnconfirmedReverseWeight);
+      table.setsReverseWeights =
+          base.layout().directed()
+              && !table.hasUnconfirmedReverseWeight
+              && table.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT);
       collectRows(request, input, table);
     }
     table.maxWeight = Reductions.maxValue(exchange, table.maxWeight);
@@ -166,11 +221,11 @@ public final class ChangeReader {
     return Optional.of(table);
   }
 
-  private ValueOptions parseOptions(Change change, LoadRequest request) {
+  private ValueOptions parseOptions(
+      Change change, LoadRequest request, List<String> attributeNames) {
     ValueOptions options = LoadRequestValidator.parseValueOptions(request);
     if (change == Change.ADD_EDGES || change == Change.UPDATE_ATTRIBUTES) {
-      return options.withAttributes(
-          new AttributeColumns(base.columns().listAttributeNames(), false));
+      return options.withAttributes(new AttributeColumns(attributeNames, false));
     }
     return change == Change.UPDATE_WEIGHTS
             && base.schema().hasWeightPerArc(base.layout().directed())
@@ -241,10 +296,10 @@ public final class ChangeReader {
     if (!table.columnNames.containsKey(ColumnRole.WEIGHT)) {
       Arrays.fill(weights, ChangeTable.UNCHANGED);
     } else if (reverse != null && !base.layout().directed()) {
-      // Negative weights remove an undirected edge, but missing ones do not.
+      // Negative weights close an undirected edge, but missing ones do not.
       for (int row = 0; row < weights.length; row++) {
         if (weights[row] == EdgeBatch.NO_ARC && !parsed.getMissingRows().get(row)) {
-          weights[row] = ChangeTable.REMOVED;
+          weights[row] = ChangeTable.CLOSED;
         }
       }
     }
@@ -271,7 +326,10 @@ public final class ChangeReader {
     addDeclaredVertices(input, table);
     table.attributes =
         ValueTable.fromEdges(
-            worker.getExchange(), input, parseOptions(table.change, request), memory.store());
+            worker.getExchange(),
+            input,
+            parseOptions(table.change, request, base.columns().listAttributeNames()),
+            memory.store());
     if (input.getColumns().hasEdgeIds()) {
       router.routeRows(
           table,

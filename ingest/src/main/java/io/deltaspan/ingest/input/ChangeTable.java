@@ -43,6 +43,9 @@ public final class ChangeTable {
    */
   public static final long VERTEX_ROW = -5;
 
+  /** Replaces the negative weight that closes an undirected edge. */
+  public static final long CLOSED = -6;
+
   public final Change change;
 
   /** The format of this table's weights, without the scale of exact sums. */
@@ -57,7 +60,7 @@ public final class ChangeTable {
   /** The added edges. Without an id column, their ids are their row indexes. */
   public final List<EdgeBatch> addedEdges = new ArrayList<>();
 
-  /** The endpoints of the added rows that have no arc, and the declared vertices. */
+  /** The endpoints of the added rows that are not stored, and the declared vertices. */
   public final LongArrayList skippedEndpoints = new LongArrayList();
 
   /** The text id of each endpoint of the added rows, by key. */
@@ -71,6 +74,9 @@ public final class ChangeTable {
 
   /** Whether this is an update whose reverse_weight column is empty, and not one of the base. */
   public boolean hasUnconfirmedReverseWeight;
+
+  /** Whether this is an update that gives the snapshot reverse weights, or changes them. */
+  public boolean setsReverseWeights;
 
   /** Whether a text id of this table or of the base is no normal form, so that all are compared. */
   public boolean mayHaveOtherSpellings;

@@ -120,6 +120,14 @@ record ChangeValidator(
       throw new InvalidRowException(
           "the input of the base snapshot had a direction column, but this file has none; add it, or make every row one-way with --columns direction=-");
     }
+    if (baseHasReverse
+        && !baseHasDirection
+        && !hasReverse
+        && !resolver.getOption().isOrdered()
+        && !resolver.getOption().isAssigned(ColumnRole.REVERSE_WEIGHT)) {
+      throw new InvalidRowException(
+          "the base snapshot has reverse weights, but this file has no reverse_weight column; add it, or make every row one-way with --columns reverse_weight=-");
+    }
   }
 
   /** If a base was derived without a schema, any name may be that of a column its load ignored. */

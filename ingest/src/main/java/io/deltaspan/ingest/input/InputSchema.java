@@ -112,15 +112,20 @@ public record InputSchema(
     return directed && columns.hasColumn(ColumnRole.REVERSE_WEIGHT);
   }
 
-  /** Returns this schema with the unit that {@code table} names, if the load named none. */
-  public InputSchema adoptWeightName(ChangeTable table) {
+  /**
+   * Returns this schema with what {@code table} adds to the load: a unit in the weight's name, or
+   * reverse weights.
+   */
+  public InputSchema adoptColumns(ChangeTable table) {
+    BaseColumns named =
+        columns.adoptWeightName(table.columnNames.getOrDefault(ColumnRole.WEIGHT, ""));
+    return withColumns(
+        table.setsReverseWeights ? named.adoptReverseWeight(table.columnNames) : named);
+  }
+
+  public InputSchema withColumns(BaseColumns newColumns) {
     return new InputSchema(
-        columns.adoptWeightName(table.columnNames.getOrDefault(ColumnRole.WEIGHT, "")),
-        options,
-        durations,
-        ambiguousPoints,
-        maxEdgeId,
-        durationAttributes);
+        newColumns, options, durations, ambiguousPoints, maxEdgeId, durationAttributes);
   }
 
   public InputSchema withMaxEdgeId(long edgeId) {

@@ -8,6 +8,7 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.ingest.input.ParsedInput.KeyedChunk;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.tables.rows.EndpointColumns;
 import io.deltaspan.tables.rows.WeightReader;
 import io.deltaspan.tables.schema.AttributeColumns;
@@ -43,6 +44,7 @@ public final class ValueTable {
   private final AttributeColumns attributes;
   private final List<KeyedChunk> sources = new ArrayList<>();
   private long firstEdgeId;
+  private boolean holdsWeights;
 
   private ValueTable(Exchange exchange, ParsedInput input, AttributeColumns attributes) {
     this.exchange = exchange;
@@ -150,6 +152,31 @@ public final class ValueTable {
     return attributes.names();
   }
 
+  /** Collective: returns whether any file has a column for the attribute {@code name}. */
+  boolean hasColumn(String name) {
+    int index = getNames().indexOf(name);
+    return Reductions.matchAny(
+        exchange, sources.stream().anyMatch(source -> hasColumn(source, index)));
+  }
+
+  private static boolean hasColumn(KeyedChunk source, int index) {
+    return index >= 0 && source.parsed().getAttributeColumns()[index] != AttributeColumns.NO_COLUMN;
+  }
+
+  /** Returns this table, which now {@link #holdsWeights}. */
+  ValueTable markAsWeights() {
+    holdsWeights = true;
+    return this;
+  }
+
+  /**
+   * Returns whether the rows are those of a weight update. Their ids are validated with the
+   * weights, and an empty field keeps the old value.
+   */
+  public boolean holdsWeights() {
+    return holdsWeights;
+  }
+
   /** Returns the rows of all workers. */
   public long getRowCount() {
     return input.getRowCount();
@@ -165,29 +192,43 @@ public final class ValueTable {
     return sources.stream().map(source -> source.keys().get());
   }
 
-  /** Streams the extremes of {@code attribute} in each own chunk. */
-  public Stream<long[]> streamMaxMantissas(int attribute) {
+  /** Streams the extremes of the attribute {@code name} in each own chunk. */
+  public Stream<long[]> streamMaxMantissas(String name) {
+    int attribute = getNames().indexOf(name);
     return sources.stream()
+        .filter(source -> hasColumn(source, attribute))
         .map(
             source ->
                 source.parsed().getAttributeReaders().get(attribute).getColumn().getMaxMantissas());
   }
 
-  /** Removes the own rows. Each column is in its one of {@code formats}, which must fit it. */
-  public void takeRows(List<WeightFormat> formats, ChunkHandler handler) {
+  /**
+   * Removes the own rows. Each of {@code names} is in its one of {@code formats}, which must fit
+   * it.
+   */
+  public void takeRows(List<String> names, List<WeightFormat> formats, ChunkHandler handler) {
     for (KeyedChunk source : sources) {
       exchange.checkAborted();
       long[][] values = new long[formats.size()][];
       for (int attribute = 0; attribute < values.length; attribute++) {
-        WeightReader reader = source.parsed().getAttributeReaders().get(attribute);
-        long[] column = reader.takeSignedValues(formats.get(attribute));
-        values[attribute] = Arrays.copyOf(column, source.parsed().getRowCount());
-        if (source.parsed().getAttributeColumns()[attribute] == AttributeColumns.NO_COLUMN) {
-          Arrays.fill(values[attribute], ABSENT);
-        }
+        values[attribute] =
+            takeColumn(source, getNames().indexOf(names.get(attribute)), formats.get(attribute));
       }
       handler.handleChunk(input.getFirstRowIndex(source.chunk()), source.keys().get(), values);
     }
+  }
+
+  private long[] takeColumn(KeyedChunk source, int index, WeightFormat format) {
+    if (!hasColumn(source, index)) {
+      long[] absent = new long[source.parsed().getRowCount()];
+      Arrays.fill(absent, ABSENT);
+      return absent;
+    }
+    long[] column = source.parsed().getAttributeReaders().get(index).takeSignedValues(format);
+    for (int row = 0; holdsWeights && row < column.length; row++) {
+      column[row] = column[row] == EMPTY ? ABSENT : column[row];
+    }
+    return column;
   }
 
   /** Collective: returns the file and line of the row at {@code rowIndex} of the whole table. */

@@ -24,7 +24,8 @@ public record EdgeChunk(int edgeCount, List<SpillBuffer> columns, List<Field> ra
   static final int WEIGHT = 2;
   static final int EDGE_ID = 3;
   static final int ARC_CODE = 4;
-  static final int MAX_COLUMN_COUNT = 5;
+  static final int CLOSURE_CODE = 5;
+  static final int MAX_COLUMN_COUNT = 6;
 
   public static EdgeChunk storeBatch(SpillStore store, EdgeBatch batch) {
     return storeColumns(store, batch.listColumns());

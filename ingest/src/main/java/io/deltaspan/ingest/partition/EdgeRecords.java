@@ -24,6 +24,7 @@ final class EdgeRecords {
   static final int WEIGHT = EdgeChunk.WEIGHT;
   static final int EDGE_ID = EdgeChunk.EDGE_ID;
   static final int ARC_CODE = EdgeChunk.ARC_CODE;
+  static final int CLOSURE_CODE = EdgeChunk.CLOSURE_CODE;
 
   /** A cell, in the records that name one. */
   static final int CELL = EdgeChunk.MAX_COLUMN_COUNT;
@@ -51,6 +52,7 @@ final class EdgeRecords {
             EdgeChunk.collectRange(exchange, chunks, WEIGHT),
             EdgeChunk.collectRange(exchange, chunks, EDGE_ID),
             EdgeChunk.collectRange(exchange, chunks, ARC_CODE),
+            EdgeChunk.collectRange(exchange, chunks, CLOSURE_CODE),
             Field.upTo(0));
     RecordStore edges = new RecordStore(store, format);
     byte[][] buffers = new byte[EdgeChunk.MAX_COLUMN_COUNT][0];

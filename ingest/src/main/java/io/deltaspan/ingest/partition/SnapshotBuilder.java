@@ -86,9 +86,10 @@ public final class SnapshotBuilder {
     this.cellListener = cellListener;
     exchange = worker.getExchange();
     hasArcCodes =
-        Reductions.matchAny(
-            exchange,
-            chunks.stream().anyMatch(chunk -> chunk.columns().size() > EdgeChunk.ARC_CODE));
+        directed
+            && Reductions.matchAny(
+                exchange,
+                chunks.stream().anyMatch(chunk -> chunk.columns().size() > EdgeChunk.ARC_CODE));
   }
 
   /**

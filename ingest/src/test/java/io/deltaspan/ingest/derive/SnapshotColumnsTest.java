@@ -263,6 +263,40 @@ class SnapshotColumnsTest {
     assertThat(
             CellAttributes.readColumn(snapshot.parts(), 0, snapshot.columns().getAttribute("KM")))
         .containsExactly(15, 40);
+    StoredSnapshot updated =
+        snapshot.deriveText(
+            Map.of(Change.UPDATE_WEIGHTS, "edge_id,km\n0,50\n2,\n"),
+            Map.of("skip_missing_weights", true),
+            1 << 22);
+    assertThat(CellAttributes.readColumn(updated.parts(), 0, updated.columns().getAttribute("km")))
+        .containsExactly(500, 40);
+    StoredSnapshot overridden =
+        snapshot.deriveText(
+            Map.of(
+                Change.UPDATE_WEIGHTS,
+                "edge_id,km\n0,50\n",
+                Change.UPDATE_ATTRIBUTES,
+                "edge_id,km\n0,7\n"),
+            Map.of(),
+            1 << 22);
+    assertThat(
+            CellAttributes.readColumn(
+                overridden.parts(), 0, overridden.columns().getAttribute("km")))
+        .containsExactly(70, 40);
+  }
+
+  @Test
+  void keepsTheAttributesOfAClosedEdgeAndSkipsOneThatLacksThem() {
+    StoredSnapshot base =
+        loadTexts(
+            "from,to,cost,reverse_cost,km,toll\n1,2,1,1,2,0\n2,3,-1,-1,3,0\n1,3,-1,-1,,\n",
+            VERTICES,
+            OPTIONS);
+    StoredSnapshot opened =
+        base.deriveText(Map.of(Change.UPDATE_WEIGHTS, "edge_id,cost\n1,4\n"), Map.of(), 1 << 22);
+    assertThat(opened.readRows()).containsOnlyKeys(0L, 1L);
+    assertThat(CellAttributes.readColumn(opened.parts(), 0, opened.columns().getAttribute("km")))
+        .containsExactly(2, 3);
   }
 
   @ParameterizedTest

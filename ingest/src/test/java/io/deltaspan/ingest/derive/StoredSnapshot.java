@@ -86,8 +86,12 @@ record StoredSnapshot(
             cellSize,
             hubDegree,
             options);
-    // Half of the bases come from an earlier release.
-    return text.length() % 2 == 0 ? loaded : loaded.convertReleasedCopy();
+    // Half of the bases come from an earlier release, if that could store them.
+    return text.length() % 2 == 0
+            || loaded.readCells().stream()
+                .anyMatch(cell -> !cell.weights().suspendedArcs().isEmpty())
+        ? loaded
+        : loaded.convertReleasedCopy();
   }
 
   static StoredSnapshot loadFiles(
@@ -276,6 +280,7 @@ record StoredSnapshot(
     Map<Long, Row> incomingCopies = new HashMap<>();
     Map<Long, List<Integer>> cellsOfEdge = new HashMap<>();
     WeightSpan span = new WeightSpan();
+    int suspendedRowCount = 0;
     for (CellRows cellRows : cells) {
       CellTopology cell = cellRows.topology();
       checkVertices(cell, topologies);
@@ -300,6 +305,9 @@ record StoredSnapshot(
         }
         if (source < firstGhost) {
           assertThat(rows.put(edgeId, row)).isNull();
+          if (cellRows.weights().closed().get(edge) && !cellRows.weights().isRemoved(edge)) {
+            suspendedRowCount++;
+          }
           int secondCell =
               target < firstGhost
                   ? EdgeEntries.NO_CELL
@@ -314,7 +322,8 @@ record StoredSnapshot(
     assertThat(outgoingCopies).isEqualTo(incomingCopies);
     checkEdgeDirectory(cellsOfEdge);
     SnapshotLayers layers = Objects.requireNonNull(layout.layers());
-    assertThat(rows).hasSize((int) (layout.edgeCount() + layers.closedEdgeCount()));
+    assertThat(rows)
+        .hasSize((int) (layout.edgeCount() + layers.closedEdgeCount() + suspendedRowCount));
     rows.values().removeIf(row -> row.weight().equals("-1") && row.reverseWeight().equals("-1"));
     assertThat(rows).hasSize((int) layout.edgeCount());
     assertThat(outgoingCopies.keySet().stream().filter(rows::containsKey).count())

@@ -42,7 +42,8 @@ class LoadCheckpointsTest extends LoadFixture {
   @Test
   void restoresTheSchemaAndTheEndpointsOfSkippedRows() {
     LoadRequest request =
-        createRequest(upload("edges.csv", "u,v,cost,reverse_cost\n1,2,3,4\n7,8,-1,-1\n"));
+        createRequest(upload("edges.csv", "u,v,cost\n1,2,3\n7,8,\n"))
+            .withField("skip_missing_weights", true);
     MemoryArtifact parts = new MemoryArtifact();
     LoadCheckpoints.Edges stored = writeCheckpoint(request, parts);
 

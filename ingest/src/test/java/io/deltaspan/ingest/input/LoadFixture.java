@@ -9,6 +9,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.ArcCodes;
+import io.deltaspan.format.ClosureCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
@@ -195,6 +196,10 @@ abstract class LoadFixture {
    * Prints a row's weight, or those of its two arcs as {@code forward/reverse}, with - for none.
    */
   private static String formatWeights(EdgeBatch batch, int row, WeightFormat format) {
+    if (batch.closureCodes() != null
+        && (batch.closureCodes()[row] & ClosureCodes.ROW_CLOSED) != 0) {
+      return "-/-";
+    }
     if (batch.arcCodes() == null) {
       return format.format(batch.weights()[row]);
     }

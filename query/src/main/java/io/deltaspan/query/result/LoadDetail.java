@@ -84,7 +84,10 @@ public record LoadDetail(
   /** Returns how a derivation from this snapshot reads its files. */
   public InputSchema recoverSchema() {
     if (schema != null) {
-      return schema;
+      // Up to 0.3.0, only columnNames recorded the reverse weights that a derivation had set.
+      return derivation != null && layout.directed() && columnNames != null
+          ? schema.withColumns(schema.columns().adoptReverseWeight(columnNames))
+          : schema;
     }
     return derivation == null
         ? UnrecordedSchema.recoverFromLoad(

@@ -172,6 +172,13 @@ public final class ParsedChunk {
     return attributes;
   }
 
+  /** Returns the rows that have an empty field in an attribute's column. */
+  public BitSet findRowsWithEmptyAttribute() {
+    BitSet rows = new BitSet();
+    attributes.forEach(reader -> reader.getColumn().findRowsWithoutArc().forEach(rows::set));
+    return rows;
+  }
+
   /** Streams the readers of the weights and of the attributes. */
   public Stream<WeightReader> streamNumberReaders() {
     return Stream.concat(getWeightReaders().stream(), attributes.stream());
@@ -268,7 +275,8 @@ public final class ParsedChunk {
         new long[0],
         getWeights().encodeWeights(format),
         hasReverseWeights ? reverseWeights.getColumn().encodeWeights(format) : null,
-        getEdgeIds().elements());
+        getEdgeIds().elements(),
+        new long[0]);
   }
 
   /** Removes the rows, numbering them from {@code firstRowIndex} if they have no ids. */
@@ -293,7 +301,8 @@ public final class ParsedChunk {
         endpoints.takeColumn(ColumnRole.TARGET),
         forward,
         reverse,
-        ids);
+        ids,
+        masks);
   }
 
   /** Adds a row of one line, whose weight the caller adds to {@link #getWeights}. */

@@ -7,10 +7,12 @@ import org.jspecify.annotations.Nullable;
  * EdgeBatch#NO_ARC}; a row may lack both arcs.
  *
  * @param reverseWeights null if the file has neither a reverse_weight nor a direction column
+ * @param directionMasks the mask of each row's direction; empty without a direction column
  */
 public record ParsedRows(
     long[] sources,
     long[] targets,
     long[] weights,
     long @Nullable [] reverseWeights,
-    long[] edgeIds) {}
+    long[] edgeIds,
+    long[] directionMasks) {}

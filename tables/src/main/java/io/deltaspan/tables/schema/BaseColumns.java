@@ -89,6 +89,17 @@ public record BaseColumns(
         recorded);
   }
 
+  /** Adds the reverse_weight role if only {@code columnNames}, those of a change table, have it. */
+  public BaseColumns adoptReverseWeight(Map<ColumnRole, String> columnNames) {
+    String name = columnNames.get(ColumnRole.REVERSE_WEIGHT);
+    if (name == null || hasColumn(ColumnRole.REVERSE_WEIGHT)) {
+      return this;
+    }
+    Map<ColumnRole, List<String>> names = new EnumMap<>(namesByRole);
+    names.put(ColumnRole.REVERSE_WEIGHT, name.isEmpty() ? List.of() : List.of(name));
+    return new BaseColumns(names, order, option, recorded);
+  }
+
   /** Gives a weight column without a name that of a change table, which then states the unit. */
   public BaseColumns adoptWeightName(String name) {
     if (!recorded
