@@ -74,8 +74,14 @@ final class FaultInjector {
             }
           });
     }
+    Runnable growth =
+        () -> {
+          history.recordMarker(
+              Operation.FAULT_DETAIL, FaultKind.CATALOG_GROWTH.name(), "starts its jobs");
+          growCatalog.run();
+        };
     sequences.addAll(
-        Collections.nCopies(Collections.frequency(kinds, FaultKind.CATALOG_GROWTH), growCatalog));
+        Collections.nCopies(Collections.frequency(kinds, FaultKind.CATALOG_GROWTH), growth));
     Threads.runInParallel(sequences);
     kinds.stream()
         .filter(FaultKind::affectsWholeCluster)

@@ -44,6 +44,7 @@ final class Workload {
   private static final int MULTI_WAVE_SOURCE_COUNT = 2100;
 
   private static final int DEPOT_COUNT = 500;
+  private static final Duration MAX_GROWTH_TIME = Duration.ofMinutes(10);
 
   /** Few, since the checker keeps one copy of each distinct summary. */
   private static final int DEPOT_LIST_COUNT = 8;
@@ -192,13 +193,19 @@ final class Workload {
     Threads.runInParallel(Collections.nCopies(BURST_JOB_COUNT, task));
   }
 
-  /** Runs {@code jobCount} depot runs on a small graph, and never deletes their results. */
+  /**
+   * Runs {@code jobCount} depot runs on a small graph, and never deletes their results. It starts
+   * none after {@link #MAX_GROWTH_TIME}, so that a campaign on a graph without an index ends.
+   */
   void keepResults(RecordingClient client, int jobCount) {
     LoadedGraph graph = Objects.requireNonNull(depotGraph);
     AtomicInteger remainingCount = new AtomicInteger(jobCount);
+    long endNanos = System.nanoTime() + MAX_GROWTH_TIME.toNanos();
     Runnable task =
         () -> {
-          for (int index; (index = remainingCount.getAndDecrement()) > 0; ) {
+          for (int index;
+              (index = remainingCount.getAndDecrement()) > 0
+                  && System.nanoTime() - endNanos < 0; ) {
             int first = index % DEPOT_LIST_COUNT;
             Query query =
                 new Query(
