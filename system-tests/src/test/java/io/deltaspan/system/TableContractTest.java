@@ -364,6 +364,17 @@ class TableContractTest {
     runCommand(export, cluster.writeFile("3\n4\n")).requireFailure(2, "the line may be a row");
     assertThat(runCommand(export, cluster.writeFile("vertex\n3\n4\n")).listLines()).hasSize(3);
 
+    // A header that is refused is not skipped either, which would read its table by position.
+    runCommand(
+            new Object[] {
+              "snapshot", "derive", base, "--name", ProcessCluster.createName(), "--skip-lines=1"
+            },
+            "--remove-edges",
+            cluster.writeFile("Closed\n12\n"),
+            "--update-weights",
+            cluster.writeFile("seconds,edge_id\n13,11\n"))
+        .requireFailure(2, "the weight column is 'seconds'");
+
     Path titledVertices = cluster.writeFile("1,2,3\n" + JUNCTIONS);
     Object[] load = {"load", "--undirected", "--skip-lines=1", "--name"};
     runCommand(

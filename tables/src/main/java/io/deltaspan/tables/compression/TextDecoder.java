@@ -106,11 +106,6 @@ public final class TextDecoder {
     return !tail.matches(!isUtf16 ? "(?s).?[\r\n]" : head[0] == -1 ? "[\r\n]\0" : "\0[\r\n]");
   }
 
-  /** Decodes the only file that this process reads at a time. */
-  public static void decodeFile(FileContent file, OutputStream output) {
-    decodeFile(file, output, Runtime.getRuntime().maxMemory() / 2);
-  }
-
   /**
    * Writes the text of {@code file}. Throws INVALID_INPUT if it is truncated or damaged, or if its
    * compression window needs more than {@code maxWindowBytes}.

@@ -33,7 +33,14 @@ final class FileHead {
     if (skippedLineCount > 0) {
       notes.add(
           new InputNote(
-              InputNote.Kind.SKIPPED_BY_OPTION, 0, skippedLineCount, lines.getFirst().text()));
+              InputNote.Kind.SKIPPED_BY_OPTION,
+              0,
+              skippedLineCount,
+              skippedLines.stream()
+                  .map(HeadLine::text)
+                  .dropWhile(String::isBlank)
+                  .findFirst()
+                  .orElse("")));
     }
     lines.subList(0, skippedLineCount).replaceAll(line -> line.withText(""));
     content = lines.stream().filter(HeadLine::hasContent).limit(MAX_PREAMBLE_LINE_COUNT).toList();

@@ -132,6 +132,7 @@ public record FileLayout(
   /** Returns whether the column at {@code index} is one of {@code attributes}, and has no role. */
   public boolean isAttribute(int index, AttributeColumns attributes) {
     return roles.get(index) == ColumnRole.IGNORED
+        && attributes.hasName(getColumnName(index))
         && Arrays.stream(attributes.findColumns(header)).anyMatch(column -> column == index);
   }
 

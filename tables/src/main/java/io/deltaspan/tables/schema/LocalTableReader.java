@@ -39,6 +39,11 @@ final class LocalTableReader extends OutputStream {
     /** Is called before {@code sizeBytes} are allocated that last until the next chunk. */
     default void borrowMemory(long sizeBytes) {}
 
+    /** Returns the limit of a compression window. A client reads one file at a time. */
+    default long getMaxWindowBytes() {
+      return Runtime.getRuntime().maxMemory() / 2;
+    }
+
     /** Returns the consumer of all fields of each row of text, if it needs them. */
     default Optional<Consumer<List<String>>> findFieldConsumer() {
       return Optional.empty();
@@ -50,7 +55,6 @@ final class LocalTableReader extends OutputStream {
 
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int SLICE_ROW_COUNT = 1 << 20;
-  private static final long MAX_WINDOW_BYTES = 32 << 20;
 
   /** Two ids and a number with its count of decimals. */
   private static final int DECODED_BYTES_PER_ROW = 25;
@@ -99,7 +103,7 @@ final class LocalTableReader extends OutputStream {
         if (TextDecoder.isEncoded(head)) {
           LocalFile file = readWhole(head, input);
           isStreamed |= TextDecoder.isParallelZstd(file);
-          TextDecoder.decodeFile(file, this, MAX_WINDOW_BYTES);
+          TextDecoder.decodeFile(file, this, listener.getMaxWindowBytes());
         } else {
           write(head, 0, head.length);
           input.transferTo(this);

@@ -28,6 +28,7 @@ final class PairReader implements LocalTableReader.Listener {
   /** Covers the growth of the lists, and the caller's order of the rows. */
   private static final int BYTES_PER_ROW = 32;
 
+  private static final long MAX_WINDOW_BYTES = 32 << 20;
   private static final int BYTES_PER_SKIPPED_LINE = 16;
   private static final int BYTES_PER_ID = 96;
   private static final int IDS_PER_RESERVATION = 1 << 12;
@@ -98,6 +99,11 @@ final class PairReader implements LocalTableReader.Listener {
         format.float64() ? selectExactSums(values) : format,
         row -> table.describeRow(fileRows == null ? row : fileRows[row]),
         notes);
+  }
+
+  @Override
+  public long getMaxWindowBytes() {
+    return MAX_WINDOW_BYTES;
   }
 
   @Override

@@ -216,9 +216,10 @@ final class RoleSelection {
               });
       // The names of an export have their own error.
       if (!others.isEmpty()
+          && !known.isEmpty()
           && known.stream()
               .map(header::get)
-              .anyMatch(
+              .allMatch(
                   name ->
                       isOwnName(role, name)
                           || !ExportHeader.listNames(true, null).contains(name))) {

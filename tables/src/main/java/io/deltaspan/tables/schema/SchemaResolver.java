@@ -64,42 +64,51 @@ public record SchemaResolver(
    * Detects the layout from the first {@link #HEAD_SIZE_BYTES} bytes of a file, or all if fewer.
    */
   public FileLayout detectLayout(String fileName, byte[] bytes) {
-    if (isSkipShared
-        && skipLineCount > 0
-        && !columns.getOption().isOrdered()
-        && findDescribedLayout(fileName, bytes, skipLineCount).isEmpty()) {
-      Optional<FileLayout> layout = findDescribedLayout(fileName, bytes, 0);
-      if (layout.isPresent()) {
-        return layout.get().withNote(new InputNote(InputNote.Kind.KEPT_HEADER, 0, 0, ""));
-      }
-    }
-    return detectLayout(fileName, bytes, skipLineCount);
+    boolean keepsHeader =
+        isSkipShared
+            && skipLineCount > 0
+            && !columns.getOption().isOrdered()
+            && !describesItself(fileName, bytes, skipLineCount)
+            && describesItself(fileName, bytes, 0);
+    return keepsHeader
+        ? detectLayout(fileName, bytes, 0)
+            .withNote(new InputNote(InputNote.Kind.KEPT_HEADER, 0, 0, ""))
+        : detectLayout(fileName, bytes, skipLineCount);
   }
 
-  /** Returns the layout if the lines after the skipped ones state their format or their columns. */
-  private Optional<FileLayout> findDescribedLayout(
-      String fileName, byte[] bytes, int skippedLineCount) {
+  /** Returns whether the lines after the skipped ones state their format or their columns. */
+  private boolean describesItself(String fileName, byte[] bytes, int skippedLineCount) {
     try {
-      return Optional.of(detectLayout(fileName, bytes, skippedLineCount))
-          .filter(
-              layout ->
-                  layout.declaredEdgeCount() != UNDECLARED
-                      || (layout.hasOwnHeader()
-                          && (layout.header().size() > 1
-                              || columns.recognizesNames(layout.header()))));
+      if (new TableDetector(readHead(fileName, bytes, skippedLineCount), columns)
+          .hasCertainHeader()) {
+        return true;
+      }
+      // The header may also be in a comment.
+      FileLayout layout = detectLayout(fileName, bytes, skippedLineCount);
+      return layout.declaredEdgeCount() != UNDECLARED
+          || (layout.hasOwnHeader() && layout.header().size() > 1);
     } catch (DeltaspanException _) {
-      return Optional.empty();
+      return false;
     }
+  }
+
+  private static FileHead readHead(String fileName, byte[] bytes, int skippedLineCount) {
+    FileHead head = new FileHead(fileName, bytes, bytes.length < HEAD_SIZE_BYTES, skippedLineCount);
+    UnsupportedFormats.refuseSignature(fileName, bytes, head.getOffset(head.getSkippedLineCount()));
+    return head;
   }
 
   private FileLayout detectLayout(String fileName, byte[] bytes, int skippedLineCount) {
-    FileHead head = new FileHead(fileName, bytes, bytes.length < HEAD_SIZE_BYTES, skippedLineCount);
-    UnsupportedFormats.refuseSignature(fileName, bytes, head.getOffset(head.getSkippedLineCount()));
+    FileHead head = readHead(fileName, bytes, skippedLineCount);
     if (!head.isWholeFile() && head.getContent().isEmpty()) {
       throw InvalidRowException.createError(
           fileName,
           head.getLines().size() + 1L,
           "no row ends within the first " + HEAD_SIZE_BYTES + " bytes");
+    }
+    // A text id such as A 1 North Exit has the form of a DIMACS arc.
+    if (columns.getKind() == TableKind.VERTEX_IDS) {
+      return detectTable(head);
     }
     Optional<HeadLine> first =
         head.getLines().stream()

@@ -60,6 +60,17 @@ final class TableDetector {
         .orElseGet(() -> startWithoutKnownHeader(records));
   }
 
+  /** Returns whether a record names the required columns. A plural such as Depots is a title. */
+  boolean hasCertainHeader() {
+    return findRecord(
+            0,
+            record ->
+                columns.recognizesHeader(record, isFirst(record))
+                    && (record.countValues() > 1
+                        || !ColumnNames.matchesName(ColumnNames.PLURAL, record.line().text())))
+        .isPresent();
+  }
+
   /** Returns a note on the first line that the user skips although it fits the rows below it. */
   Optional<InputNote> findSkippedRow(ResolvedTable resolved) {
     List<ColumnRole> roles = resolved.columns().roles();

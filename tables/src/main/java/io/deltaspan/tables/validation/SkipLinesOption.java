@@ -71,9 +71,12 @@ public final class SkipLinesOption {
                           InvalidRowException.describeLine(part.name(), note.lineIndex() + 1L),
                           tableCount,
                           DEFAULT_HEADER.matcher(note.text()).matches()));
-      // Nobody skips a header that the table needs.
+      // The option is not meant for blank lines, or for a header that the table needs.
       boolean isAffected =
-          layout.findNote(InputNote.Kind.SKIPPED_BY_OPTION).isPresent()
+          layout
+                  .findNote(InputNote.Kind.SKIPPED_BY_OPTION)
+                  .filter(note -> !note.text().isEmpty())
+                  .isPresent()
               || (layout.findNote(InputNote.Kind.KEPT_HEADER).isPresent()
                   && !layout.kind().needsHeader());
       if (row.isPresent() && firstSkippedRow == null) {

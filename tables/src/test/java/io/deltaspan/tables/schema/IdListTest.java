@@ -86,6 +86,12 @@ class IdListTest {
   }
 
   @Test
+  void takesNoTextIdForADimacsArc() throws IOException {
+    Path file = Files.writeString(directory.resolve("ids"), "A 1 North Exit\nB\n");
+    assertThat(readIds(file, () -> true)).containsExactly("A 1 North Exit", "B");
+  }
+
+  @Test
   void takesNoTextIdForAHeaderOrAComment() throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), "NLRTM\n7\n");
     assertThat(readIds(file, () -> true)).containsExactly("NLRTM", "7");
