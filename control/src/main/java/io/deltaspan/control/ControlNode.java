@@ -109,7 +109,8 @@ public final class ControlNode implements AutoCloseable {
                 store,
                 blobClient,
                 executor,
-                ArtifactWriter.computeWindowBytes(settings.memoryBytes())),
+                ArtifactWriter.computeWindowBytes(settings.memoryBytes()),
+                timings.probeTimeout()),
             registration.incarnation(),
             driver,
             assignments::decodeAssignment);

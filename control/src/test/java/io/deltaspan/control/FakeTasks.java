@@ -27,6 +27,9 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
       return CompletableFuture.completedFuture(true);
     }
 
+    /** Runs while the node creates the stage's tasks. It may block. */
+    default void interceptStart(int nodeIndex) {}
+
     default void interceptClose(StageNode node) {}
 
     default int getOutputPart(int task) {
@@ -50,6 +53,7 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
 
   @Override
   public TaskSet createTasks(StageNode node) {
+    hook.get().interceptStart(ControlCluster.getIndex(address));
     return new TaskSet() {
       @Override
       public List<Task> listTasks() {

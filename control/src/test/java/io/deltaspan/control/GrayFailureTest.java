@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -143,6 +144,47 @@ class GrayFailureTest {
     cluster.getNode(slow).endpoint().getPeerHealth().recordSuspect(getAddress(peer));
 
     awaitFault(slow, NodeFault.Kind.SLOW_LINK);
+  }
+
+  @Test
+  void keepsALeaderWhoseIoThreadsAreBusy() {
+    AtomicInteger checkCount = new AtomicInteger();
+    int reporter = (leader + 1) % CLUSTER_SIZE;
+    cluster.network.setDeliveryHook(
+        (address, method) -> {
+          if (address.equals(getAddress(reporter)) && method.equals("health.find_unreachable")) {
+            checkCount.incrementAndGet();
+          }
+        });
+    cluster.network.delayIoThreads(getAddress(leader), Duration.ofMillis(500));
+    ControlPlane control = cluster.getNode(leader).control().getControlPlane();
+
+    waitUntil(
+        "the leader has checked the link four times",
+        () -> {
+          cluster.getNode(reporter).endpoint().getPeerHealth().recordSuspect(getAddress(leader));
+          return checkCount.get() >= 4 || !control.getClusterView().faults().isEmpty();
+        });
+
+    assertThat(control.getClusterView().faults()).isEmpty();
+  }
+
+  @Test
+  void excludesANodeThatOnlyTheLeaderReaches() {
+    int peer = (leader + 1) % CLUSTER_SIZE;
+    int reporter = (leader + 2) % CLUSTER_SIZE;
+    IntStream.range(0, CLUSTER_SIZE)
+        .filter(index -> index != leader)
+        .forEach(index -> cluster.network.cutLink(getAddress(index), getAddress(peer)));
+    ControlPlane control = cluster.getNode(leader).control().getControlPlane();
+
+    waitUntil(
+        "a link of the node is found broken",
+        () -> {
+          cluster.getNode(reporter).endpoint().getPeerHealth().recordSuspect(getAddress(peer));
+          return control.getClusterView().faults().values().stream()
+              .anyMatch(fault -> fault.address().equals(getAddress(peer)));
+        });
   }
 
   @Test

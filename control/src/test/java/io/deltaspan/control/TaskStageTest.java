@@ -275,6 +275,34 @@ class TaskStageTest {
   }
 
   @Test
+  void leavesItsTasksToANodeThatIsStartingTheStage() throws InterruptedException {
+    Set<Integer> lateIndexes = Set.of(1, 3, 5);
+    cluster.setTaskHook(
+        new FakeTasks.Hook() {
+          @Override
+          public void interceptStart(int nodeIndex) {
+            waitUntil("the node may start", () -> !lateIndexes.contains(nodeIndex) || released.get());
+          }
+
+          @Override
+          public void interceptTask(
+              StageAssignment assignment, int node, int task, TaskContext context) {
+            runs.add(new Run(node, task));
+          }
+        });
+    JobRecord job = submitJob();
+    waitUntil("the other nodes run tasks", () -> !runs.isEmpty());
+
+    // Longer than the timeout of a silent node with its largest allowance.
+    Thread.sleep(Duration.ofSeconds(5));
+
+    // Each node owns about a sixth of the tasks.
+    assertThat(runs.stream().map(Run::task).distinct()).hasSizeLessThan(2 * TASK_COUNT / 3);
+    released.set(true);
+    assertCompleteInOneStage(job, Set.of());
+  }
+
+  @Test
   void replacesTheTasksAndTheCopiesOfASilentNode() {
     int silent = selectFollower();
     JobRecord job = submitHeldJob();

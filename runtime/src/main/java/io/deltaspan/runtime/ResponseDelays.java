@@ -23,7 +23,7 @@ public final class ResponseDelays {
 
   private static final int DELAY_FACTOR = 4;
 
-  /** Beyond this, the leader's failure detection is as fast. */
+  /** Beyond this, times the timeout scale, the leader's failure detection is as fast. */
   private static final long MAX_ALLOWANCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** The latest peers may have failed, so at least this many, or a quarter, are ignored. */
@@ -66,8 +66,8 @@ public final class ResponseDelays {
     localPeak = localPeak.merge(peak);
   }
 
-  /** Returns the time to add to a timeout. */
-  public synchronized long getAllowanceNanos() {
+  /** Returns the time to add to a timeout. Its limit grows with {@code timeoutScale}. */
+  public synchronized long getAllowanceNanos(int timeoutScale) {
     long nowNanos = readClock();
     if (nowNanos - updatedNanos >= UPDATE_INTERVAL_NANOS) {
       peaksByPeer.values().removeIf(peak -> nowNanos - peak.timeNanos() > RETENTION_NANOS);
@@ -76,10 +76,10 @@ public final class ResponseDelays {
       Arrays.sort(delays);
       int index = delays.length - 1 - Math.max(MIN_IGNORED_COUNT, delays.length / 4);
       double delayNanos = Math.max(localPeak.computeDelay(nowNanos), index < 0 ? 0 : delays[index]);
-      allowanceNanos = Math.min(MAX_ALLOWANCE_NANOS, (long) (DELAY_FACTOR * delayNanos));
+      allowanceNanos = (long) (DELAY_FACTOR * delayNanos);
       updatedNanos = nowNanos;
     }
-    return allowanceNanos;
+    return Math.min(MAX_ALLOWANCE_NANOS * timeoutScale, allowanceNanos);
   }
 
   /** The initial delay decays from the first use on. */

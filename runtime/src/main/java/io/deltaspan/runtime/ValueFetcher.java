@@ -319,7 +319,7 @@ public final class ValueFetcher {
         open.forEach(transfer -> transfer.fetch.result.cancel(false));
       } else if (!open.isEmpty()) {
         long silenceNanos = clockNanos - contactNanos;
-        long allowanceNanos = node.getResponseDelays().getAllowanceNanos();
+        long allowanceNanos = node.getResponseDelays().getAllowanceNanos(node.getTimeoutScale());
         boolean isSilent =
             awaitsHeartbeat && silenceNanos > scaleDuration(SILENCE_TIMEOUT) + allowanceNanos;
         for (Transfer transfer : open) {

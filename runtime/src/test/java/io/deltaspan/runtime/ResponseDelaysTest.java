@@ -10,7 +10,7 @@ class ResponseDelaysTest {
   private final ResponseDelays delays = new ResponseDelays(() -> nowNanos);
 
   private long getAllowanceMillis() {
-    return Duration.ofNanos(delays.getAllowanceNanos()).toMillis();
+    return Duration.ofNanos(delays.getAllowanceNanos(1)).toMillis();
   }
 
   /** Waits for earlier delays to decay, and then records one for each peer. */
@@ -36,6 +36,7 @@ class ResponseDelaysTest {
     assertThat(getAllowanceMillis()).isEqualTo(1200);
     recordDelays(5000, 5000, 5000);
     assertThat(getAllowanceMillis()).isEqualTo(3000);
+    assertThat(Duration.ofNanos(delays.getAllowanceNanos(2))).hasSeconds(6);
   }
 
   @Test

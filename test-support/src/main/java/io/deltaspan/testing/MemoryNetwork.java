@@ -24,6 +24,10 @@ public final class MemoryNetwork {
 
   private record Route(String destination, String methodName) {}
 
+  private static final RpcMethod<Boolean, Boolean> HANDSHAKE =
+      RpcMethod.forJson("network.handshake", Boolean.class, Boolean.class);
+
+  private final Map<String, Duration> ioDelays = new ConcurrentHashMap<>();
   private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
   private final Map<Link, Duration> linkDelays = new ConcurrentHashMap<>();
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
@@ -80,7 +84,19 @@ public final class MemoryNetwork {
     linkDelays.put(new Link(source, destination), delay);
   }
 
+  /**
+   * Delays the requests that {@code address} receives from other nodes and the polls of its sockets,
+   * as busy I/O threads would. Its own requests stay prompt, so that it can remain the leader.
+   */
+  public void delayIoThreads(String address, Duration delay) {
+    ioDelays.put(address, delay);
+    endpoints.keySet().stream()
+        .filter(source -> !source.equals(address))
+        .forEach(source -> delayLink(source, address, delay));
+  }
+
   public void healLinks() {
+    ioDelays.clear();
     linkDelays.clear();
     failingCallers.clear();
     cutLinks.clear();
@@ -106,6 +122,7 @@ public final class MemoryNetwork {
 
     Endpoint(String address) {
       this.address = address;
+      register(HANDSHAKE, request -> request);
     }
 
     @Override
@@ -141,6 +158,20 @@ public final class MemoryNetwork {
     @Override
     public void retireConnections(String destination) {
       pinnedAddresses.remove(destination);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> testConnection(String destination, Duration timeout) {
+      return call(destination, HANDSHAKE, true, timeout);
+    }
+
+    @Override
+    public CompletableFuture<?> pollSockets() {
+      Duration delay = ioDelays.get(address);
+      CompletableFuture<Boolean> poll = new CompletableFuture<>();
+      return delay == null
+          ? CompletableFuture.completedFuture(true)
+          : poll.completeOnTimeout(true, timeoutScale * delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     @Override

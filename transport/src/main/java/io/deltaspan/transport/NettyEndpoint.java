@@ -41,6 +41,7 @@ public final class NettyEndpoint implements RpcEndpoint {
           (task, _) -> task.run());
 
   private final RpcServer server = new RpcServer(executor);
+  private final TaskQueue completions = new TaskQueue(executor, Integer.MAX_VALUE);
 
   private final Network network;
   private final RpcClient client;
@@ -52,7 +53,7 @@ public final class NettyEndpoint implements RpcEndpoint {
       ClusterCredentials credentials, boolean tls, int threadCount, int timeoutScale) {
     int ioThreadCount = Math.clamp(threadCount / 2, 1, MAX_IO_THREAD_COUNT);
     network = new Network(credentials, tls, ioThreadCount, timeoutScale, this::receiveMessage);
-    client = new RpcClient(network, server, new TaskQueue(executor, Integer.MAX_VALUE));
+    client = new RpcClient(network, server, completions);
     diskThreadCount =
         Math.ceilDiv(
             DISK_THREADS_PER_WORKER * threadCount, Math.min(timeoutScale, DISK_THREADS_PER_WORKER));
@@ -127,6 +128,16 @@ public final class NettyEndpoint implements RpcEndpoint {
   @Override
   public void retireConnections(String address) {
     network.retireConnections(address);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> testConnection(String address, Duration timeout) {
+    return network.testConnection(address, timeout).whenCompleteAsync((_, _) -> {}, completions);
+  }
+
+  @Override
+  public CompletableFuture<?> pollSockets() {
+    return network.pollSockets();
   }
 
   @Override

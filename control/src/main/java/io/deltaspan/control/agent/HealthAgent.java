@@ -31,7 +31,8 @@ import java.util.stream.Stream;
  * leader.
  *
  * <p>Durations count only the time in which this process ran, so neither a garbage collection nor
- * an overloaded host looks like a fault. Neither does a disk or link that is busy with real work.
+ * an overloaded host looks like a fault. Those of a link also leave out the time in which the I/O
+ * threads were behind. A disk or link that is busy with real work is no fault either.
  */
 public final class HealthAgent {
   private record TestWrite(CompletableFuture<?> completion, boolean isNew) {}
@@ -43,6 +44,9 @@ public final class HealthAgent {
   /** The most that one step of a wait counts, however long the process did not run. */
   private static final Duration MAX_TIME_STEP = Duration.ofMillis(12);
 
+  /** I/O threads that have not served their sockets for this long are busy. */
+  private static final Duration MAX_POLL_DELAY = Duration.ofMillis(30);
+
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
 
   // These durations are multiplied by the timeout scale.
@@ -53,7 +57,7 @@ public final class HealthAgent {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration LATE_PING = Duration.ofMillis(80);
   private static final Duration LATE_TRANSFER = Duration.ofMillis(125);
-  private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
+  private static final Duration IDLE_WINDOW = Duration.ofMillis(100);
   private static final Duration REACH_TIMEOUT = Duration.ofMillis(300);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
 
@@ -117,6 +121,12 @@ public final class HealthAgent {
     endpoint.register(HealthProtocol.MEASURE_DISK, _ -> measureDisk());
     endpoint.register(HealthProtocol.MEASURE_LINK, this::measureLink);
     endpoint.register(HealthProtocol.FIND_UNREACHABLE, this::findUnreachable);
+    endpoint.register(HealthProtocol.CONFIRM_IDLE, _ -> confirmIdle());
+    endpoint.registerAsync(
+        HealthProtocol.TEST_CONNECTION,
+        address ->
+            endpoint.testConnection(
+                address, Duration.ofNanos(scaleDuration(HealthProtocol.CONNECTION_TEST_TIMEOUT))));
     endpoint.register(
         HealthProtocol.UPDATE_FAULTS,
         latest -> {
@@ -342,7 +352,7 @@ public final class HealthAgent {
     Stream.of(addresses).forEach(address -> answers.put(address, new CompletableFuture<>()));
     CompletableFuture<?> all =
         CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new));
-    for (Duration timeout : List.of(RECONNECT_DELAY, REACH_TIMEOUT)) {
+    for (Duration timeout : List.of(HealthProtocol.RECONNECT_DELAY, REACH_TIMEOUT)) {
       answers.forEach(
           (address, answer) -> {
             if (!answer.isDone()) {
@@ -352,10 +362,21 @@ public final class HealthAgent {
               var _ = sendEcho(address, 0).thenRun(() -> answer.complete(true));
             }
           });
-      measureWait(all, scaleDuration(timeout));
+      measureNetworkWait(all, scaleDuration(timeout));
     }
     answers.values().removeIf(Future::isDone);
     return answers.keySet().toArray(String[]::new);
+  }
+
+  private boolean confirmIdle() {
+    MachineCounters startCounters = MachineCounters.readCounters();
+    long startNanos = System.nanoTime();
+    long countedNanos = measureNetworkWait(new CompletableFuture<>(), scaleDuration(IDLE_WINDOW));
+    if (System.nanoTime() - startNanos > countedNanos + MAX_POLL_DELAY.toNanos()
+        || startCounters.readIncrease().isProcessorBusy()) {
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, endpoint.getAddress() + " is busy");
+    }
+    return true;
   }
 
   private CompletableFuture<byte[]> sendEcho(String address, int sizeBytes) {
@@ -365,11 +386,29 @@ public final class HealthAgent {
   /** Fails if the call does, since that says nothing about the link's speed. */
   private long measureEcho(String address, int sizeBytes, long limitNanos) {
     CompletableFuture<byte[]> echo = sendEcho(address, sizeBytes);
-    long nanos = measureWait(echo, limitNanos);
+    long nanos = measureNetworkWait(echo, limitNanos);
     if (!echo.cancel(false)) {
       Futures.awaitResult(echo);
     }
     return nanos;
+  }
+
+  /**
+   * Like {@link #measureWait}, but each poll of the sockets counts at most {@link #MAX_POLL_DELAY}.
+   * A response may be waiting in its socket for the rest of that time.
+   */
+  private long measureNetworkWait(CompletableFuture<?> future, long limitNanos) {
+    long waitedNanos = 0;
+    while (waitedNanos < limitNanos && !future.isDone()) {
+      CompletableFuture<?> poll = CompletableFuture.anyOf(future, endpoint.pollSockets());
+      long stepNanos = measureWait(future, TIME_STEP.toNanos());
+      stepNanos += measureWait(poll, CALL_TIMEOUT.toNanos());
+      if (!poll.isDone()) {
+        throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the I/O threads have stopped");
+      }
+      waitedNanos += Math.min(stepNanos, MAX_POLL_DELAY.toNanos());
+    }
+    return waitedNanos;
   }
 
   /**

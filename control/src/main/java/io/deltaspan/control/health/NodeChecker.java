@@ -125,25 +125,31 @@ record NodeChecker(LeaderContext context, Membership membership) {
   }
 
   /**
-   * Tests whether {@code reporter} reaches {@code peer} while that one runs. The fault is the
+   * Tests whether {@code reporter} reaches {@code peer} as other nodes do. The fault is the
    * reporter's if it misses a reference too.
    */
   Optional<NodeFault> checkConnection(Member reporter, Member peer) {
+    List<String> references = selectReferences(reporter, 0, Set.of(peer.getAddress()));
     String[] addresses =
-        Stream.concat(
-                Stream.of(peer.getAddress()), selectReferences(reporter, 0, Set.of()).stream())
+        Stream.concat(Stream.of(peer.getAddress()), references.stream())
             .distinct()
             .toArray(String[]::new);
-    CompletableFuture<Long> answeredAtNanos =
-        call(peer.getAddress(), HealthProtocol.ECHO, new byte[0]).thenApply(_ -> System.nanoTime());
-    long startNanos = System.nanoTime();
-    List<String> unreachable =
-        Futures.awaitResult(findUnreachable(reporter.getAddress(), addresses));
-    if (!unreachable.contains(peer.getAddress())) {
+    CompletableFuture<List<String>> report = findUnreachable(reporter.getAddress(), addresses);
+    long reconnectNanos =
+        HealthProtocol.RECONNECT_DELAY.toNanos() * context.endpoint().getTimeoutScale();
+    if (ConnectionComparison.awaitSuccess(report, reconnectNanos)
+        && !report.resultNow().contains(peer.getAddress())) {
       return Optional.empty();
     }
-    long middleNanos = startNanos + (System.nanoTime() - startNanos) / 2;
-    requireConclusive(Futures.awaitResult(answeredAtNanos) - middleNanos < 0, "the peer is late");
+    List<String> witnesses = new ArrayList<>(references);
+    witnesses.add(context.endpoint().getAddress());
+    ConnectionComparison comparison =
+        new ConnectionComparison(
+            context.endpoint(), reporter.getAddress(), peer.getAddress(), witnesses);
+    List<String> unreachable = Futures.awaitResult(report);
+    if (!unreachable.contains(peer.getAddress()) || !comparison.isLinkBroken()) {
+      return Optional.empty();
+    }
     String detail = reporter.getAddress() + " cannot reach " + String.join(", ", unreachable);
     return Optional.of(
         unreachable.size() > 1

@@ -53,6 +53,10 @@ public record Member(
         entry, false, overdue, exclusion, liveSinceNanos, disk, lossCount, speedPercent);
   }
 
+  Member withSpeedPercent(int percent) {
+    return new Member(entry, live, overdue, exclusion, liveSinceNanos, disk, lossCount, percent);
+  }
+
   public NodeRecord toRecord() {
     return entry.toRecord(live, speedPercent);
   }

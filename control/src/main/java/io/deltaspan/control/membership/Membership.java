@@ -245,6 +245,11 @@ public final class Membership {
         .toList();
   }
 
+  /** Returns the {@code candidates} of a stage with the speeds by which it divides its work. */
+  public List<Member> reserveLeaderTime(List<Member> candidates) {
+    return SlowNodes.limitLeaderSpeed(candidates, context.endpoint().getAddress());
+  }
+
   public Optional<Member> findMember(String address) {
     return members.values().stream()
         .filter(member -> member.getAddress().equals(address))

@@ -31,6 +31,9 @@ final class SlowNodes {
   /** After a change, every node that serves a read fetches the list of nodes. */
   private static final Duration INTERVAL_PER_NODE = Duration.ofMillis(100);
 
+  /** Among more nodes, the leader's probes, polls and commits need most of its processors. */
+  private static final int MAX_NODE_COUNT_WITH_FULL_LEADER = 64;
+
   private Map<Integer, Integer> percentsById = Map.of();
   private long nextUpdateNanos;
 
@@ -42,6 +45,19 @@ final class SlowNodes {
             ? 1
             : (double) report.processorCount() / initialCount;
     return keptShare * (100 - report.stolenPercent()) / 100;
+  }
+
+  /** Returns {@code members}, with the leader as a slow node if they are many. */
+  static List<Member> limitLeaderSpeed(List<Member> members, String leaderAddress) {
+    return members.size() <= MAX_NODE_COUNT_WITH_FULL_LEADER
+        ? members
+        : members.stream()
+            .map(
+                member ->
+                    member.getAddress().equals(leaderAddress)
+                        ? member.withSpeedPercent(MIN_PERCENT)
+                        : member)
+            .toList();
   }
 
   /** Returns a slow node's speed relative to the median node's, and otherwise the full speed. */

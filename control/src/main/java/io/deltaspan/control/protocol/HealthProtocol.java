@@ -2,11 +2,19 @@ package io.deltaspan.control.protocol;
 
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.transport.rpc.RpcMethod;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The measurements with which the leader checks a node that is suspected of a fault. */
 public final class HealthProtocol {
+  // These durations are multiplied by the timeout scale.
+  /** After this wait, {@link #FIND_UNREACHABLE} opens new connections. */
+  public static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
+
+  /** The timeout of {@link #TEST_CONNECTION}. */
+  public static final Duration CONNECTION_TEST_TIMEOUT = Duration.ofSeconds(12);
+
   /**
    * What a node has noticed since its previous heartbeat.
    *
@@ -47,6 +55,14 @@ public final class HealthProtocol {
   /** Returns those of the given addresses that answer promptly on no connection, old or new. */
   public static final RpcMethod<String[], String[]> FIND_UNREACHABLE =
       RpcMethod.forJson("health.find_unreachable", String[].class, String[].class);
+
+  /** Succeeds once the callee has opened a new connection to the given address. */
+  public static final RpcMethod<String, Boolean> TEST_CONNECTION =
+      RpcMethod.forJson("health.test_connection", String.class, Boolean.class);
+
+  /** Succeeds after a short measurement, unless the callee's processors or I/O threads are busy. */
+  public static final RpcMethod<Boolean, Boolean> CONFIRM_IDLE =
+      RpcMethod.forJson("health.confirm_idle", Boolean.class, Boolean.class);
 
   public static final RpcMethod<byte[], byte[]> ECHO = RpcMethod.forBytes("health.echo");
 

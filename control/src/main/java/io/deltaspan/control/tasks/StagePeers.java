@@ -179,7 +179,7 @@ final class StagePeers implements StageNode {
     }
   }
 
-  private boolean isNewlyExcluded(int nodeId) {
+  boolean isNewlyExcluded(int nodeId) {
     String address = layout.getAddress(nodeId);
     return services.endpoint().getPeerHealth().getExcludedAddresses().contains(address)
         && !initiallyExcluded.contains(address);

@@ -34,9 +34,6 @@ public final class TaskHost {
 
   private static final Logger LOG = LoggerFactory.getLogger(TaskHost.class);
 
-  /** How long a peer's call waits for the leader's start of its stage. */
-  private static final long START_TIMEOUT_MILLIS = 2000;
-
   private final NodeServices services;
   private final String incarnation;
   private final StageDriver driver;
@@ -77,9 +74,7 @@ public final class TaskHost {
             });
     services
         .endpoint()
-        .registerAsync(
-            TaskStealer.QUERY,
-            query -> awaitStage(query.artifactId()).thenCompose(stage -> stage.answerQuery(query)));
+        .registerAsync(TaskStealer.QUERY, this::answerQuery);
     services
         .endpoint()
         .registerAsync(
@@ -209,6 +204,20 @@ public final class TaskHost {
         : getStage(request.artifactId()).confirmParts(request.writtenParts());
   }
 
+  /** Does not wait for the stage to start, which the caller could not tell from a pause. */
+  private CompletableFuture<TaskStealer.Answer> answerQuery(TaskStealer.Query query) {
+    Generation generation = findGeneration(query.artifactId());
+    if (generation == null || generation.epoch().isBefore(query.generation())) {
+      return CompletableFuture.completedFuture(TaskStealer.Answer.ABSENT);
+    }
+    return generation.stage().isDone()
+        ? generation
+            .stage()
+            .thenCompose(stage -> stage.answerQuery(query))
+            .thenApply(runnerIds -> new TaskStealer.Answer(TaskStealer.State.RUNNING, runnerIds))
+        : CompletableFuture.completedFuture(TaskStealer.Answer.STARTING);
+  }
+
   /** A peer may have received its start before this node. */
   private synchronized CompletableFuture<RunningTaskStage> awaitStage(long artifactId) {
     Generation generation = generations.get(artifactId);
@@ -221,7 +230,9 @@ public final class TaskHost {
             artifactId,
             _ ->
                 new CompletableFuture<Generation>()
-                    .orTimeout(START_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+                    .orTimeout(
+                        TaskStealer.START_TIMEOUT.toNanos() * services.endpoint().getTimeoutScale(),
+                        TimeUnit.NANOSECONDS))
         .thenCompose(Generation::stage);
   }
 

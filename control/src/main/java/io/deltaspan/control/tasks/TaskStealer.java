@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves tasks between their candidates, without the leader. A node asks the nodes that run its
  * other candidate tasks for their state and, if it has a free thread, for one task. If a node does
- * not answer in time, each of its tasks passes to the next candidate.
+ * not answer in time, or takes too long to start, each of its tasks passes to the next candidate.
  *
  * <p>The candidates need not agree on who runs a task. If two run it, they write the same parts; if
  * none does, the leader starts another generation. Only the node's event thread calls this.
@@ -53,9 +53,29 @@ final class TaskStealer {
       Set<Integer> suspectedIds,
       @Nullable Offer offer) {}
 
-  /** Returns the node that runs each task, or {@link #FINISHED}. The caller takes its own. */
-  static final RpcMethod<Query, int[]> QUERY =
-      RpcMethod.forJson("tasks.query", Query.class, int[].class);
+  /** How far the callee is with the caller's generation. */
+  enum State {
+    /** It has not received the leader's start, or has restarted or ended the stage since. */
+    ABSENT,
+    /** It is fetching the assignment and creating the tasks. */
+    STARTING,
+    RUNNING
+  }
+
+  /**
+   * A running callee names the node that runs each task, or {@link #FINISHED}. The caller takes its
+   * own.
+   */
+  record Answer(State state, int[] runnerIds) {
+    static final Answer ABSENT = new Answer(State.ABSENT, new int[0]);
+    static final Answer STARTING = new Answer(State.STARTING, new int[0]);
+  }
+
+  static final RpcMethod<Query, Answer> QUERY =
+      RpcMethod.forJson("tasks.query", Query.class, Answer.class);
+
+  /** How much later than a peer a node may receive the leader's start. */
+  static final Duration START_TIMEOUT = Duration.ofSeconds(2);
 
   static final Duration QUERY_INTERVAL = Duration.ofMillis(100);
 
@@ -65,7 +85,7 @@ final class TaskStealer {
   /** How long a node waits for an answer, and with a free thread before it duplicates a task. */
   private static final Duration TIMEOUT = Duration.ofMillis(300);
 
-  /** The timeout while the other nodes may still be starting. */
+  /** The timeout until a first peer runs the stage. */
   private static final Duration INITIAL_TIMEOUT = Duration.ofSeconds(1);
 
   /** How long a task that has moved waits for its inputs before any but its owner takes it. */
@@ -76,9 +96,11 @@ final class TaskStealer {
 
   private final RpcEndpoint endpoint;
   private final ResponseDelays delays;
+  private final Duration probeTimeout;
   private final long artifactId;
   private final NodeProtocol.Epoch generation;
   private final int selfId;
+  private final StagePeers node;
   private final StageLayout layout;
   private final TaskRunner runner;
   private final Executor events;
@@ -93,6 +115,11 @@ final class TaskStealer {
 
   private final Map<Integer, Long> nextQueryNanosById = new HashMap<>();
   private final Map<Integer, Long> nextOfferNanosById = new HashMap<>();
+
+  /** When each peer first answered that it does not run the stage. */
+  private final Map<Integer, Long> awaitedSinceNanosById = new HashMap<>();
+
+  /** The peers that have answered while they ran the stage. */
   private final Set<Integer> answeredIds = new HashSet<>();
 
   /**
@@ -134,10 +161,12 @@ final class TaskStealer {
       Executor events) {
     endpoint = services.endpoint();
     delays = services.executor().getResponseDelays();
+    probeTimeout = services.probeTimeout();
     this.artifactId = artifactId;
     this.generation = generation;
     selfId = node.getNodeId();
     suspectedIds = node.suspectedIds;
+    this.node = node;
     this.layout = layout;
     this.runner = runner;
     this.events = events;
@@ -230,17 +259,23 @@ final class TaskStealer {
                 query,
                 Duration.ofNanos(scaleDuration(CALL_TIMEOUT)))
             .whenComplete(
-                (runnerIds, failure) ->
-                    events.execute(() -> handleAnswer(peerId, tasks, runnerIds, failure)));
+                (answer, failure) ->
+                    events.execute(() -> handleAnswer(peerId, tasks, answer, failure)));
   }
 
-  private void handleAnswer(int peerId, int[] tasks, int[] runnerIds, @Nullable Throwable failure) {
+  private void handleAnswer(int peerId, int[] tasks, Answer answer, @Nullable Throwable failure) {
     sentNanosById.remove(peerId);
     if (failure != null) {
       suspectNode(peerId, DeltaspanException.from(failure).getMessage());
       return;
     }
     offeredId = offeredId == peerId ? 0 : offeredId;
+    if (answer.state() != State.RUNNING) {
+      checkStart(peerId, answer.state());
+      return;
+    }
+    int[] runnerIds = answer.runnerIds();
+    awaitedSinceNanosById.remove(peerId);
     suspectedIds.remove(peerId);
     answeredIds.add(peerId);
     for (int index = 0; index < tasks.length; index++) {
@@ -260,11 +295,25 @@ final class TaskStealer {
     }
   }
 
+  /** A peer that answers has a working link, so the leader is not asked to check it. */
+  private void checkStart(int peerId, State state) {
+    long waitedNanos = nowNanos - awaitedSinceNanosById.computeIfAbsent(peerId, _ -> nowNanos);
+    if (waitedNanos > scaleTimeout(state == State.ABSENT ? START_TIMEOUT : probeTimeout)
+        || node.isNewlyExcluded(peerId)) {
+      takeOverTasks(peerId, "it has not started for " + waitedNanos / 1_000_000 + " ms");
+    }
+  }
+
   private void suspectNode(int peerId, String reason) {
+    if (!suspectedIds.contains(peerId)) {
+      endpoint.getPeerHealth().recordSuspect(layout.getAddress(peerId));
+    }
+    takeOverTasks(peerId, reason);
+  }
+
+  private void takeOverTasks(int peerId, String reason) {
     offeredId = offeredId == peerId ? 0 : offeredId;
     if (suspectedIds.add(peerId)) {
-      endpoint.getPeerHealth().recordSuspect(layout.getAddress(peerId));
-      endpoint.getPeerHealth().recordSuspect(layout.getAddress(peerId));
       LOG.info("stage {} takes over the tasks of node {}: {}", artifactId, peerId, reason);
     }
     // From the last one: a node that was only late continues with its first.
@@ -338,7 +387,7 @@ final class TaskStealer {
 
   /** Adds the allowance for a cold or overloaded cluster. */
   private long scaleTimeout(Duration timeout) {
-    return scaleDuration(timeout) + delays.getAllowanceNanos();
+    return scaleDuration(timeout) + delays.getAllowanceNanos(endpoint.getTimeoutScale());
   }
 
   private long scaleDuration(Duration duration) {

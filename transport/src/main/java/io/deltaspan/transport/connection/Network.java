@@ -155,8 +155,30 @@ public final class Network implements AutoCloseable {
     connection.scheduleTask(() -> connection.close("the test has ended"), getTickInterval());
   }
 
-  /** Runs {@code task} once every I/O thread has run its queued tasks and served its sockets. */
+  /** Completes once a connection that no call uses is authenticated, and then closes it. */
+  public CompletableFuture<Boolean> testConnection(String peerAddress, Duration timeout) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    OutboundConnection connection =
+        new OutboundConnection(this, loops.next(), new Route(peerAddress, TrafficClass.CONTROL));
+    Runnable close = () -> connection.close("the test has ended");
+    var _ = connection.addUser(result::completeExceptionally);
+    connection.onAuthentication =
+        () -> {
+          result.complete(true);
+          connection.scheduleTask(close, getTickInterval());
+        };
+    startConnection(connection);
+    connection.scheduleTask(close, timeout);
+    return result;
+  }
+
+  /** Runs {@code task} once {@link #pollSockets} completes. */
   void runAfterPoll(Runnable task) {
+    var _ = pollSockets().thenRun(task);
+  }
+
+  /** Completes once every I/O thread has run its queued tasks and served its sockets. */
+  public CompletableFuture<?> pollSockets() {
     List<CompletableFuture<?>> polls = new ArrayList<>();
     for (EventExecutor loop : loops) {
       // A timer task runs after the loop has served its sockets.
@@ -166,7 +188,7 @@ public final class Network implements AutoCloseable {
           };
       polls.add(CompletableFuture.runAsync(() -> {}, timer).thenRunAsync(() -> {}, timer));
     }
-    var _ = CompletableFuture.allOf(polls.toArray(CompletableFuture<?>[]::new)).thenRun(task);
+    return CompletableFuture.allOf(polls.toArray(CompletableFuture<?>[]::new));
   }
 
   private void startConnection(OutboundConnection connection) {

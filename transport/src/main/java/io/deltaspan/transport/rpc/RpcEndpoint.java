@@ -30,6 +30,15 @@ public interface RpcEndpoint extends AutoCloseable {
   /** Makes later calls open new connections to {@code address}; the old ones keep their users. */
   void retireConnections(String address);
 
+  /**
+   * Completes once a new connection to {@code address}, which no call uses, is authenticated. Fails
+   * with {@code UNAVAILABLE} if it is refused, or after {@code timeout}.
+   */
+  CompletableFuture<Boolean> testConnection(String address, Duration timeout);
+
+  /** Completes, on an I/O thread, once each of those has served its sockets. */
+  CompletableFuture<?> pollSockets();
+
   /** Serves {@code method}. Handlers run on pool threads and may block. */
   <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler);
 
