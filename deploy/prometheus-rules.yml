@@ -21,11 +21,13 @@ groups:
         annotations:
           summary: Some parts have no copy on a live machine.
       - alert: DeltaspanRedundancyLost
-        expr: deltaspan_under_replicated_parts > 0 or deltaspan_misplaced_parts > 0
+        expr: >-
+          deltaspan_under_replicated_parts > 0 or deltaspan_misplaced_parts > 0
+          or deltaspan_uncounted_nodes > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: Copies are missing or misplaced, and repair has not replaced them.
+          summary: Copies are missing, misplaced or uncounted, and repair has not replaced them.
       - alert: DeltaspanNodeDown
         expr: deltaspan_nodes{state=~"down|excluded"} > 0
         for: 15m

@@ -184,12 +184,14 @@ class Node(Model):
     """``fault`` names what is wrong with its machine, and ``fault_detail`` the measurement.
 
     ``speed_percent`` is set while it gets much less processor time than the median node.
+    ``draining`` holds until its drain has finished, also while it is down.
     """
 
     id: int
     machine: str
     zone: str
     state: str
+    draining: bool = False
     voter: bool
     leader: bool
     pid: int
@@ -205,6 +207,7 @@ class ClusterStatus(Model):
 
     ``headroom_bytes`` is the part of ``capacity_bytes`` that new jobs may take, per copy. It is
     negative if the disks lack the room to restore the copies of lost machines.
+    Until ``uncounted_node_count`` is 0, a new leader's counts of parts may be too low.
     ``collection_suspension`` names a lost commit for which garbage collection is suspended.
     ``fork_notice`` names running nodes of another history of this cluster, or of another cluster.
     """
@@ -214,6 +217,7 @@ class ClusterStatus(Model):
     under_replicated_count: int
     lost_count: int
     misplaced_count: int
+    uncounted_node_count: int = 0
     pending_audit_count: int = 0
     capacity_bytes: int
     headroom_bytes: int

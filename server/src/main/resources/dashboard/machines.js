@@ -53,10 +53,16 @@ function createLegend(machines) {
   return createElement("p", { class: "legend" }, entries, "L: leader, V: voter");
 }
 
+function renderState(node) {
+  return node.draining && node.state === "down"
+    ? createElement("span", {}, createBadge("down"), " ", createBadge("draining"))
+    : createBadge(node.state);
+}
+
 const NODE_COLUMNS = [
   { title: "Machine", render: (node) => node.machine },
   { title: "Node", render: (node) => node.id },
-  { title: "State", render: (node) => createBadge(node.state) },
+  { title: "State", render: renderState },
   { title: "Role", render: (node) => getRole([node]) },
   { title: "Address", render: (node) => node.address },
   { title: "Fault", render: (node) => (node.fault ? `${node.fault}: ${node.fault_detail}` : "") },

@@ -78,10 +78,10 @@ async function loadPage(page) {
     page.refreshedAtMillis = Date.now();
     return null;
   } catch (error) {
-    // The error of a cluster that waits for absent voters names them. Requests that wait for a
-    // leader fill the node's queue, so BUSY is a symptom too.
+    // The error of a cluster that waits for absent voters, or yields to another history, says so.
+    // Requests that wait for a leader fill the node's queue, so BUSY is a symptom too.
     const isUnexplained =
-      OUTAGE_CODES.includes(error.code) && !error.message.includes("cluster recover");
+      OUTAGE_CODES.includes(error.code) && !/cluster (recover|resume)/.test(error.message);
     const outage = isUnexplained ? await describeOutage() : null;
     const message = outage ?? (error.code === "BUSY" ? SLOW_MESSAGE : null);
     return message ? new Error(message) : error;

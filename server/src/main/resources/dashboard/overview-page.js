@@ -68,6 +68,15 @@ function renderSnapshots(snapshots) {
       ];
 }
 
+function describeCopies(cluster) {
+  if (cluster.lost_count > 0) {
+    return `no copy is left of ${formatQuantity(cluster.lost_count, "part")}`;
+  }
+  return cluster.uncounted_node_count > 0
+    ? `still counting the copies of ${formatQuantity(cluster.uncounted_node_count, "node")}`
+    : `each part belongs on ${formatQuantity(cluster.replica_count, "machine")}`;
+}
+
 function renderHealth(cluster, runningCount, queuedCount) {
   const machines = groupMachines(cluster.nodes.filter((node) => node.state !== "drained"));
   const upMachineCount = machines.filter((machine) => machine.state === "up").length;
@@ -75,6 +84,7 @@ function renderHealth(cluster, runningCount, queuedCount) {
   const voterCount = cluster.nodes.filter((node) => node.voter && node.state !== "down").length;
   const expectedVoterCount = 2 * cluster.replica_count - 1;
   const missingCount = cluster.under_replicated_count;
+  const isCounting = cluster.uncounted_node_count > 0;
   const getState = (isHealthy) => (isHealthy ? "up" : "degraded");
   return [
     createTile(
@@ -85,11 +95,9 @@ function renderHealth(cluster, runningCount, queuedCount) {
     ),
     createTile(
       "Under-replicated parts",
-      formatCount(missingCount),
-      cluster.lost_count > 0
-        ? `no copy is left of ${formatQuantity(cluster.lost_count, "part")}`
-        : `each part belongs on ${formatQuantity(cluster.replica_count, "machine")}`,
-      cluster.lost_count > 0 ? "down" : getState(missingCount === 0),
+      isCounting && missingCount === 0 ? "counting" : formatCount(missingCount),
+      describeCopies(cluster),
+      cluster.lost_count > 0 ? "down" : getState(missingCount === 0 && !isCounting),
     ),
     createTile(
       "Voters up",

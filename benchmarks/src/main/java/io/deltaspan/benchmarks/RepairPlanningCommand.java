@@ -125,7 +125,7 @@ final class RepairPlanningCommand extends ReportCommand {
     long expectedCopyCount = countLostCopies(catalog.getPlacements());
 
     startNanos = System.nanoTime();
-    MovePlanner planner = new MovePlanner();
+    MovePlanner planner = new MovePlanner(List.of());
     List<Move> moves = planner.planMoves(catalog.getPlacements(), view, Set.of(), Set.of());
     long copyCount = 0;
     int entryCount = 0;

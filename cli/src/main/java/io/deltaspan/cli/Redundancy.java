@@ -39,6 +39,9 @@ public final class Redundancy {
                   : ", and %d excluded for a full disk, a failed link or slowness"
                       .formatted(excludedCount)));
     }
+    if (status.uncountedNodeCount() > 0) {
+      return Optional.of("the leader is still counting the copies");
+    }
     if (status.underReplicatedCount() > 0) {
       return Optional.of("parts are under-replicated");
     }
@@ -46,7 +49,7 @@ public final class Redundancy {
       return Optional.of("parts have two copies in one zone");
     }
     return status.nodes().stream()
-        .filter(node -> node.state().equals("draining"))
+        .filter(ClusterStatus.Node::draining)
         .map(node -> "node " + node.id() + " is draining")
         .findFirst()
         .or(() -> Optional.ofNullable(status.writeRefusal()))

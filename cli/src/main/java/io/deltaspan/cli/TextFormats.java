@@ -147,7 +147,7 @@ final class TextFormats {
           node.id(),
           node.machine(),
           node.zone().equals(node.machine()) ? "-" : node.zone(),
-          node.state(),
+          node.draining() && node.state().equals("down") ? "down,draining" : node.state(),
           role,
           node.address(),
           node.pid(),

@@ -27,7 +27,8 @@ class RedundancyTest {
                         id,
                         "machine-" + id,
                         "zone",
-                        states[id],
+                        states[id].replace("+draining", ""),
+                        states[id].endsWith("draining"),
                         id < 5,
                         id == 0,
                         id,
@@ -42,7 +43,7 @@ class RedundancyTest {
                         null))
             .toList();
     return new ClusterStatus(
-        "1.0.0", nodes, 3, underReplicatedCount, 0, 0, 0, 0, 0, null, null, null, null);
+        "1.0.0", nodes, 3, underReplicatedCount, 0, 0, 0, 0, 0, 0, null, null, null, null);
   }
 
   @Test
@@ -51,18 +52,23 @@ class RedundancyTest {
     assertThat(
             Redundancy.findDeficit(
                 new ClusterStatus(
-                    "1.0.0", threeVoters, 3, 7, 1, 0, 0, 0, 0, null, null, null, null)))
+                    "1.0.0", threeVoters, 3, 7, 1, 0, 0, 0, 0, 0, null, null, null, null)))
         .hasValue("parts have no copy left on a machine that is up");
     assertThat(
             Redundancy.findDeficit(
                 new ClusterStatus(
-                    "1.0.0", threeVoters, 2, 0, 0, 1, 0, 0, 0, null, null, null, null)))
+                    "1.0.0", threeVoters, 2, 0, 0, 1, 0, 0, 0, 0, null, null, null, null)))
         .hasValue("parts have two copies in one zone");
     assertThat(
             Redundancy.findDeficit(
                 new ClusterStatus(
-                    "1.0.0", threeVoters, 2, 0, 0, 0, 1, 0, 0, null, null, null, null)))
+                    "1.0.0", threeVoters, 2, 0, 0, 0, 0, 1, 0, 0, null, null, null, null)))
         .hasValue("audit events are under-replicated");
+    assertThat(
+            Redundancy.findDeficit(
+                new ClusterStatus(
+                    "1.0.0", threeVoters, 2, 0, 0, 0, 1, 0, 0, 0, null, null, null, null)))
+        .hasValue("the leader is still counting the copies");
   }
 
   @ParameterizedTest
@@ -71,6 +77,7 @@ class RedundancyTest {
     "0, up up up up down up, 4 of 5 voters are up",
     "0, up up up up excluded, '4 of 5 voters are up, and 1 excluded for a full disk, a failed link or slowness'",
     "7, up up up up up, parts are under-replicated",
+    "0, up up up up up down+draining, node 5 is draining",
     "0, up up up up up draining, node 5 is draining"
   })
   void findsDeficit(long underReplicatedCount, String states, String expected) {

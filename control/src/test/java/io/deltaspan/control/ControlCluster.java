@@ -71,7 +71,7 @@ final class ControlCluster implements AutoCloseable {
 
   private final Path directory;
   private final int faultTolerance;
-  private final ControlTimings timings;
+  private volatile ControlTimings timings;
   private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
   private final Map<Integer, String> zones = new ConcurrentHashMap<>();
   private final Map<Integer, String> machines = new ConcurrentHashMap<>();
@@ -130,6 +130,11 @@ final class ControlCluster implements AutoCloseable {
   /** Sets by how much the node's wall clock is ahead from its next start. */
   void setClockError(int index, Duration error) {
     clockErrors.put(index, error);
+  }
+
+  /** Sets the timings with which nodes start next. */
+  void setTimings(ControlTimings newTimings) {
+    timings = newTimings;
   }
 
   void setMachine(int index, String machine) {
@@ -280,6 +285,7 @@ final class ControlCluster implements AutoCloseable {
           ClusterView view = getControlPlane().getClusterView();
           return view.writeRefusal() == null
               && view.health().underReplicatedCount() == 0
+              && view.health().uncountedNodeCount() == 0
               && view.voterAddresses().size() == 2 * faultTolerance + 1
               && view.nodes().stream().filter(node -> node.state() != NodeRecord.State.DOWN).count()
                   == nodes.size();

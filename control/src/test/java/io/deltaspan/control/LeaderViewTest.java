@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Priority;
+import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.ReplicaHealth;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.protocol.LeaderProtocol;
@@ -27,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -50,6 +53,93 @@ class LeaderViewTest {
   @AfterEach
   void stopCluster() {
     cluster.close();
+  }
+
+  @Test
+  void reportsNoDeficitWhileANewLeaderCountsTheCopies() {
+    cluster = ControlCluster.start(directory, 3, 1, TIMINGS);
+    cluster.loadSnapshot("roads");
+    cluster.network.setDeliveryHook(
+        (_, method) -> {
+          if (method.equals("control.list_copies")) {
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the listing is late");
+          }
+        });
+    List.of(0, 1, 2).forEach(cluster::killNode);
+    List.of(0, 1, 2).forEach(cluster::startNode);
+
+    assertThat(awaitView(3).health()).isEqualTo(new ReplicaHealth(0, 0, 0, 3));
+
+    cluster.network.setDeliveryHook((_, _) -> {});
+    cluster.waitUntilHealthy();
+  }
+
+  @Test
+  void reportsNoLossWhileNodesMayBeReturningFromARestart() {
+    loadOnTwoNodesWithOneCopy();
+    cluster.killNode(1);
+    waitUntil("the loss is reported", () -> awaitView(1).health().lostCount() > 0);
+    cluster.killNode(0);
+    cluster.setTimings(withReplacementDelay(Duration.ofMinutes(10)));
+    cluster.startNode(0);
+
+    waitUntil("the node is down", () -> awaitView(1).health().underReplicatedCount() > 0);
+
+    ReplicaHealth health = awaitView(1).health();
+    assertThat(health.lostCount()).isZero();
+    assertThat(health.uncountedNodeCount()).isPositive();
+    cluster.killNode(0);
+    cluster.setTimings(TIMINGS);
+    cluster.startNode(0);
+    waitUntil("the loss is reported", () -> awaitView(1).health().lostCount() > 0);
+  }
+
+  @Test
+  void namesTheDrainOfANodeThatIsDown() {
+    loadOnTwoNodesWithOneCopy();
+    int nodeId = cluster.getNode(1).control().getNodeId();
+    cluster.killNode(1);
+
+    cluster.getControlPlane().drainNodes(List.of(nodeId));
+
+    assertThat(awaitView(1).drainingNodeIds()).containsExactly(nodeId);
+  }
+
+  /** Node 0 is the only voter. */
+  private void loadOnTwoNodesWithOneCopy() {
+    cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
+    cluster.startNode(1);
+    cluster.waitUntilHealthy();
+    cluster.loadSnapshot("roads");
+  }
+
+  /** Returns the first view in which {@code liveCount} nodes are not down. */
+  private ClusterView awaitView(int liveCount) {
+    AtomicReference<ClusterView> view = new AtomicReference<>();
+    waitUntil(
+        liveCount + " nodes are live",
+        () -> {
+          view.set(cluster.getControlPlane().getClusterView());
+          return view.get().nodes().stream()
+                  .filter(node -> node.state() != NodeRecord.State.DOWN)
+                  .count()
+              == liveCount;
+        });
+    return view.get();
+  }
+
+  private static ControlTimings withReplacementDelay(Duration delay) {
+    return new ControlTimings(
+        TIMINGS.probeInterval(),
+        TIMINGS.probeTimeout(),
+        delay,
+        TIMINGS.callTimeout(),
+        TIMINGS.blockedTimeout(),
+        TIMINGS.stallTimeout(),
+        TIMINGS.maxRetryDelay(),
+        TIMINGS.exclusionDuration(),
+        TIMINGS.inventoryInterval(),
+        TIMINGS.clock());
   }
 
   @Test

@@ -281,7 +281,8 @@ class TaskStageTest {
         new FakeTasks.Hook() {
           @Override
           public void interceptStart(int nodeIndex) {
-            waitUntil("the node may start", () -> !lateIndexes.contains(nodeIndex) || released.get());
+            waitUntil(
+                "the node may start", () -> !lateIndexes.contains(nodeIndex) || released.get());
           }
 
           @Override

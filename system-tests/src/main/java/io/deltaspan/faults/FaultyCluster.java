@@ -323,6 +323,9 @@ final class FaultyCluster implements AutoCloseable {
     if (voterMachines.size() != VOTER_COUNT) {
       return Optional.of("the voters are on " + voterMachines);
     }
+    if (status.uncountedNodeCount() > 0) {
+      return Optional.of("uncounted_node_count is " + status.uncountedNodeCount());
+    }
     return status.underReplicatedCount() > 0
         ? Optional.of("under_replicated_count is " + status.underReplicatedCount())
         : Optional.ofNullable(status.writeRefusal());

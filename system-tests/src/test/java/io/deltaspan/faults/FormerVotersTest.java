@@ -100,6 +100,7 @@ class FormerVotersTest {
     waitUntil(
         "the minority refuses requests",
         () -> catchThrowable(createClient(formerNodes, Duration.ZERO)::listTokens) != null);
+    assertThat(minority.getClusterStatus().writeRefusal()).contains("refuses requests");
     assertThatThrownBy(minority::resumeCluster).hasMessageContaining("has a leader");
     assertAllNodesLeadToTheMajority("ana");
 

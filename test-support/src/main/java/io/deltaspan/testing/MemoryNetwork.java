@@ -85,8 +85,9 @@ public final class MemoryNetwork {
   }
 
   /**
-   * Delays the requests that {@code address} receives from other nodes and the polls of its sockets,
-   * as busy I/O threads would. Its own requests stay prompt, so that it can remain the leader.
+   * Delays the requests that {@code address} receives from other nodes and the polls of its
+   * sockets, as busy I/O threads would. Its own requests stay prompt, so that it can remain the
+   * leader.
    */
   public void delayIoThreads(String address, Duration delay) {
     ioDelays.put(address, delay);

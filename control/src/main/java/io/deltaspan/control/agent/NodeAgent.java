@@ -167,7 +167,10 @@ public final class NodeAgent {
     return nodeId;
   }
 
-  /** Fails with {@code UNAVAILABLE} unless the node is registered and a leader probes it. */
+  /**
+   * Fails with {@code UNAVAILABLE} unless the node is registered, a leader probes it, and it may
+   * serve clients.
+   */
   public void checkReady() {
     int registeredId = getNodeId();
     Duration silence = Duration.ofNanos(System.nanoTime() - probedAtNanos);
@@ -176,6 +179,10 @@ public final class NodeAgent {
           ErrorCode.UNAVAILABLE,
           "node %d has not heard from a leader for %d s"
               .formatted(registeredId, silence.toSeconds()));
+    }
+    String refusal = directory.requestRefusal();
+    if (refusal != null) {
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, refusal);
     }
   }
 

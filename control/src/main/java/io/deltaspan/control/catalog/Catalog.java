@@ -280,6 +280,11 @@ public final class Catalog implements ReplicatedState {
         .orElse(address);
   }
 
+  /** Returns the nodes of the latest {@link Command.SetRecipients}. */
+  public synchronized List<Integer> getRecipientIds() {
+    return nodes.getRecipientIds();
+  }
+
   /** Returns the nodes that were not replaced, by ascending id. */
   public synchronized List<NodeEntry> listNodes() {
     return nodes.listNodes();
@@ -564,6 +569,7 @@ public final class Catalog implements ReplicatedState {
       case Command.RecordLostCommit record -> nodes.recordLostCommit(record.notice());
       case Command.StartDrain drain -> nodes.startDrains(List.of(drain.nodeId()));
       case Command.StartDrains drains -> nodes.startDrains(drains.nodeIds());
+      case Command.SetRecipients recipients -> nodes.setRecipientIds(recipients.nodeIds());
       case Command.FinishDrain drain ->
           nodes.finishDrain(drain.nodeId(), artifacts.getPlacements());
       case Command.SubmitJob submit -> value = submitJob(submit, nowMillis);

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.StartDrain.class, name = "start_drain"),
   @JsonSubTypes.Type(value = Command.StartDrains.class, name = "start_drains"),
   @JsonSubTypes.Type(value = Command.FinishDrain.class, name = "finish_drain"),
+  @JsonSubTypes.Type(value = Command.SetRecipients.class, name = "set_recipients"),
   @JsonSubTypes.Type(value = Command.UpdateLeases.class, name = "update_leases"),
   @JsonSubTypes.Type(value = Command.SubmitJob.class, name = "submit_job"),
   @JsonSubTypes.Type(value = Command.StartAttempt.class, name = "start_attempt"),
@@ -91,6 +92,9 @@ public sealed interface Command {
   record StartDrains(List<Integer> nodeIds) implements Command {}
 
   record FinishDrain(int nodeId) implements Command {}
+
+  /** Names the nodes that are receiving their share of the data, for the next leader. */
+  record SetRecipients(List<Integer> nodeIds) implements Command {}
 
   /**
    * Responds with the job's status.

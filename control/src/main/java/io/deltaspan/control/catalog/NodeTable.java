@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class NodeTable {
   /** The serialized table. */
   record Image(
-      ClusterSettings settings, List<NodeEntry> nodes, @Nullable List<Integer> movableIds) {}
+      ClusterSettings settings,
+      List<NodeEntry> nodes,
+      @Nullable List<Integer> movableIds,
+      @Nullable List<Integer> recipientIds) {}
 
   private final TreeMap<Integer, NodeEntry> nodes = new TreeMap<>();
 
@@ -27,6 +30,15 @@ final class NodeTable {
   private final Set<Integer> movableIds = new TreeSet<>();
 
   private ClusterSettings settings = ClusterSettings.UNSET;
+  private List<Integer> recipientIds = List.of();
+
+  List<Integer> getRecipientIds() {
+    return recipientIds;
+  }
+
+  void setRecipientIds(List<Integer> nodeIds) {
+    recipientIds = List.copyOf(nodeIds);
+  }
 
   ClusterSettings getSettings() {
     return settings;
@@ -211,13 +223,15 @@ final class NodeTable {
     return new Image(
         settings,
         List.copyOf(nodes.values()),
-        movableIds.isEmpty() ? null : List.copyOf(movableIds));
+        movableIds.isEmpty() ? null : List.copyOf(movableIds),
+        recipientIds.isEmpty() ? null : recipientIds);
   }
 
   void restoreImage(Image image) {
     settings = image.settings();
     image.nodes().forEach(node -> nodes.put(node.id(), node));
     movableIds.addAll(Objects.requireNonNullElse(image.movableIds(), List.of()));
+    recipientIds = Objects.requireNonNullElse(image.recipientIds(), List.of());
   }
 
   private void setLifecycle(NodeEntry node, Lifecycle lifecycle) {

@@ -9,6 +9,7 @@ import io.deltaspan.control.StageDriver;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
 import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.health.HealthMonitor;
 import io.deltaspan.control.membership.ForkMonitor;
 import io.deltaspan.control.membership.Member;
@@ -304,6 +305,10 @@ final class Leader implements AutoCloseable {
             new ClusterView(
                 members.values().stream().map(Member::toRecord).toList(),
                 planner.listExcludedIds(members.values()),
+                members.values().stream()
+                    .filter(member -> member.entry().lifecycle() == NodeEntry.Lifecycle.DRAINING)
+                    .map(Member::getId)
+                    .toList(),
                 StagePlanner.mapFaults(members.values()),
                 voterAddresses,
                 context.endpoint().getAddress(),
@@ -311,7 +316,9 @@ final class Leader implements AutoCloseable {
                 reconciler.countParts(members),
                 pendingAuditCount,
                 disk.getStatus(),
-                Admission.findWriteRefusal(settings, members.values()).orElse(null),
+                Optional.ofNullable(forks.findRequestRefusal())
+                    .or(() -> Admission.findWriteRefusal(settings, members.values()))
+                    .orElse(null),
                 settings.lostCommitNotice(),
                 settings.findSuspensionId(),
                 forks.describeForks()));

@@ -81,7 +81,8 @@ public final class ForkMonitor {
     return !listReports(true).isEmpty();
   }
 
-  @Nullable String findRequestRefusal() {
+  /** Returns why this history must leave clients to another one, or null. */
+  public @Nullable String findRequestRefusal() {
     String notice = context.catalog().getSettings().lostCommitNotice();
     return notice != null && notice.startsWith(OVERRULED_REASON) ? notice : null;
   }

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,13 @@ public final class Membership {
   private volatile boolean decided;
   private volatile List<NodeRecord> nodeRecords = List.of();
   private long nodeListSequence;
+
+  /** The nodes that have answered in this term. */
+  private final Set<Integer> answeredIds = new HashSet<>();
+
+  /** When the latest of those answered for the first time. */
+  private long firstAnswerNanos;
+
   private long clockNanos;
   private long tickedAtNanos;
 
@@ -324,6 +332,23 @@ public final class Membership {
   /** Returns whether every node has answered, refused or timed out in this term. */
   public boolean isDecided() {
     return decided;
+  }
+
+  /** Returns whether {@code member} is down only because its first probe was still pending. */
+  public synchronized boolean isUndecided(Member member) {
+    Peer peer = peers.get(member.getId());
+    return !member.wasLive()
+        && peer != null
+        && (!peer.detector.isDecided() || peer.detector.isLive());
+  }
+
+  /**
+   * Returns whether the node has not answered in this term, while others are still doing so for the
+   * first time, as after a restart of all machines.
+   */
+  public synchronized boolean mayBeStarting(Member member) {
+    return !answeredIds.contains(member.getId())
+        && clockNanos - firstAnswerNanos <= context.timings().replacementDelay().toNanos();
   }
 
   public synchronized Optional<JobRecord.Progress> findProgress(int nodeId, long artifactId) {
@@ -593,6 +618,9 @@ public final class Membership {
         peer.answeredProbeNanos = sentAtNanos;
       }
       peer.detector.recordAnswer(clockNanos);
+      if (answeredIds.add(peer.entry.id())) {
+        firstAnswerNanos = clockNanos;
+      }
       probeAnswers.notifyChange();
       recordSuspicions(peer, heartbeat.suspicions());
       peer.unansweredSinceNanos = peer.probing ? peer.sentProbeNanos : Long.MAX_VALUE;

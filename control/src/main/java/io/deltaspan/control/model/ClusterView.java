@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The leader's view of the cluster.
  *
  * @param excludedNodeIds nodes that are up but that steps leave out,
+ * @param drainingNodeIds nodes whose drain is unfinished, whether they are up or down
  * @param faults by node id; a faulty node is excluded unless too few machines would remain
  * @param voterAddresses the voters, without those that have restarted and not yet caught up
  * @param pendingAuditCount the nodes whose audit events may lack a copy
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterView(
     List<NodeRecord> nodes,
     List<Integer> excludedNodeIds,
+    List<Integer> drainingNodeIds,
     Map<Integer, NodeFault> faults,
     List<String> voterAddresses,
     String leaderAddress,

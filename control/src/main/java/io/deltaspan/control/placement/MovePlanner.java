@@ -30,8 +30,18 @@ public final class MovePlanner {
   /** The consecutive failures to make copies after which a replica node is replaced. */
   private static final int MAX_FAILURE_COUNT = 3;
 
-  private final ShareBalancer balancer = new ShareBalancer();
+  private final ShareBalancer balancer;
   private boolean lacksTarget;
+
+  /** {@code inheritedRecipientIds} are the previous leader's {@link #listRecipientIds}. */
+  public MovePlanner(List<Integer> inheritedRecipientIds) {
+    balancer = new ShareBalancer(inheritedRecipientIds);
+  }
+
+  /** Returns the nodes that are receiving their share, by ascending id. */
+  public List<Integer> listRecipientIds() {
+    return balancer.listRecipientIds();
+  }
 
   /** Returns whether the latest plan has found no node for a copy, which free space may change. */
   public boolean lacksTarget() {

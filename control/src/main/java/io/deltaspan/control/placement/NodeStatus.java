@@ -29,6 +29,13 @@ public record NodeStatus(
     return node.id();
   }
 
+  /** Returns this node as if it were live and had all its copies. */
+  NodeStatus assumeIntact() {
+    Inventory intact = new Inventory(new BlobSet(), new BlobSet());
+    return new NodeStatus(
+        node, true, active, overdue, excluded, storedBytes, usableBytes, failureCount, intact);
+  }
+
   public boolean isWritable() {
     return inventory != null && active && !excluded && usableBytes > 0;
   }

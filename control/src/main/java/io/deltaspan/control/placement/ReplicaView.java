@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,17 @@ public final class ReplicaView {
 
   public List<NodeStatus> getNodes() {
     return nodes;
+  }
+
+  /** Returns a view for reports, in which {@code nodeIds} are live and have all their copies. */
+  public ReplicaView assumeIntact(Set<Integer> nodeIds) {
+    return nodeIds.isEmpty()
+        ? this
+        : new ReplicaView(
+            nodes.stream()
+                .map(node -> nodeIds.contains(node.getId()) ? node.assumeIntact() : node)
+                .toList(),
+            replicaCount);
   }
 
   int getReplicaCount() {

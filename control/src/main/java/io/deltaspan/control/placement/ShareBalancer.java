@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Gives a node that holds no group of a table, being new or long absent, its share of the groups,
@@ -23,7 +24,7 @@ final class ShareBalancer {
   /** With fewer copies per node, a node that took part in the load may have none. */
   private static final int MIN_SHARE = 4;
 
-  /** A node below this fraction of its share may be a recipient of the previous leader. */
+  /** A node that is first seen below this fraction of its share may have only repaired copies. */
   private static final double UNFINISHED_FRACTION = 0.75;
 
   /** The nodes that an earlier plan has seen writable. */
@@ -31,6 +32,21 @@ final class ShareBalancer {
 
   /** Nodes that have received only some of their share. */
   private final Set<Recipient> recipients = new HashSet<>();
+
+  /** The previous leader's recipients that no plan has seen writable. */
+  private final Set<Integer> inheritedIds;
+
+  ShareBalancer(List<Integer> inheritedIds) {
+    this.inheritedIds = new HashSet<>(inheritedIds);
+  }
+
+  /** Returns the nodes whose shares are unfinished, by ascending id. */
+  List<Integer> listRecipientIds() {
+    return Stream.concat(inheritedIds.stream(), recipients.stream().map(Recipient::nodeId))
+        .distinct()
+        .sorted()
+        .toList();
+  }
 
   /** Plans the moves of all tables, the newest first. No group moves twice in one plan. */
   List<Move> planMoves(
@@ -45,8 +61,7 @@ final class ShareBalancer {
       Shares shares = new Shares(table.getGroups(), nodes, view, usage);
       for (NodeStatus node : nodes) {
         Recipient recipient = new Recipient(table.getGroups().id(), node.getId());
-        double maxLoad =
-            knownNodeIds.contains(node.getId()) ? 0 : UNFINISHED_FRACTION * shares.equalShare;
+        double maxLoad = getMaxFraction(node) * shares.equalShare;
         if (shares.equalShare >= MIN_SHARE && shares.computeLoad(node.getId(), 0) <= maxLoad) {
           recipients.add(recipient);
         }
@@ -56,10 +71,19 @@ final class ShareBalancer {
       }
     }
     nodes.forEach(node -> knownNodeIds.add(node.getId()));
+    inheritedIds.removeAll(knownNodeIds);
     if (moves.isEmpty() && nodes.stream().allMatch(node -> node.failureCount() == 0)) {
       recipients.clear();
     }
     return moves;
+  }
+
+  /** Returns the fraction of its share up to which {@code node} becomes a recipient. */
+  private double getMaxFraction(NodeStatus node) {
+    if (inheritedIds.contains(node.getId())) {
+      return 1;
+    }
+    return knownNodeIds.contains(node.getId()) ? 0 : UNFINISHED_FRACTION;
   }
 
   /** How many parts of one table each node holds, and should hold. */

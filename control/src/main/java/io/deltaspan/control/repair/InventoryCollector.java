@@ -76,6 +76,11 @@ public final class InventoryCollector {
         .startLoop("inventory", requests, context.timings().probeInterval(), this::startListings);
   }
 
+  /** Returns whether the node has listed its copies in this term. */
+  boolean hasInventory(int nodeId) {
+    return entries.containsKey(nodeId);
+  }
+
   /** Changes with each new inventory. */
   long getRevision() {
     return revision.get();

@@ -63,7 +63,7 @@ public final class Reconciler {
   private final Membership membership;
   private final InventoryCollector inventories;
   private final AttemptFences fences;
-  private final MovePlanner planner = new MovePlanner();
+  private final MovePlanner planner;
   private final Signal finishes = new Signal();
   private final ReadWriteLock tableLock = new ReentrantReadWriteLock(true);
   private final AtomicLong sequence = new AtomicLong();
@@ -99,6 +99,7 @@ public final class Reconciler {
     this.membership = membership;
     this.inventories = inventories;
     this.fences = fences;
+    planner = new MovePlanner(context.catalog().getRecipientIds());
   }
 
   /** A draining node stays so while {@code isInUse} holds for its id. It does not block. */
@@ -154,22 +155,41 @@ public final class Reconciler {
     hasBlobMoveInDoubt = false;
   }
 
+  /** Reports only the deficits that are known, and how many nodes a new leader still waits for. */
   public ReplicaHealth countParts(Map<Integer, Member> members) {
-    return callWithFixedTables(
-        () -> {
-          Placements placements = context.catalog().getPlacements();
-          ReplicaView view = inventories.getView(members);
-          ReplicaHealth health = ReplicaCounter.countParts(placements, view);
-          if (view.isComplete()) {
-            return health;
-          }
-          // A part that is known to be lost stays so while its replica nodes list their copies
-          // again.
-          ReplicaHealth latest =
-              ReplicaCounter.countParts(placements, inventories.getLatestView(members));
-          return new ReplicaHealth(
-              health.underReplicatedCount(), latest.lostCount(), health.misplacedCount());
-        });
+    Set<Integer> uncountedIds = new HashSet<>();
+    Set<Integer> awaitedIds = new HashSet<>();
+    for (Member member : members.values()) {
+      if (!inventories.hasInventory(member.getId())
+          && member.entry().lifecycle() != NodeEntry.Lifecycle.DRAINED) {
+        if (member.live() || membership.isUndecided(member)) {
+          uncountedIds.add(member.getId());
+        } else if (membership.mayBeStarting(member)) {
+          awaitedIds.add(member.getId());
+        }
+      }
+    }
+    return callWithFixedTables(() -> countParts(members, uncountedIds, awaitedIds));
+  }
+
+  /** The copies of {@code awaitedIds}, which are down, count as missing but not yet as lost. */
+  private ReplicaHealth countParts(
+      Map<Integer, Member> members, Set<Integer> uncountedIds, Set<Integer> awaitedIds) {
+    Placements placements = context.catalog().getPlacements();
+    ReplicaView view = inventories.getView(members).assumeIntact(uncountedIds);
+    ReplicaHealth health = ReplicaCounter.countParts(placements, view);
+    long lostCount = health.lostCount();
+    if (!view.isComplete() || (lostCount > 0 && !awaitedIds.isEmpty())) {
+      // A part that is known to be lost stays so while its replica nodes list their copies again.
+      ReplicaView latest =
+          inventories.getLatestView(members).assumeIntact(uncountedIds).assumeIntact(awaitedIds);
+      lostCount = ReplicaCounter.countParts(placements, latest).lostCount();
+    }
+    return new ReplicaHealth(
+        health.underReplicatedCount(),
+        lostCount,
+        health.misplacedCount(),
+        uncountedIds.size() + (lostCount < health.lostCount() ? awaitedIds.size() : 0));
   }
 
   private void reconcileGroups(IntPredicate isInUse) {
@@ -244,6 +264,10 @@ public final class Reconciler {
             inventories.getView(),
             running.keySet(),
             retryAtNanosByGroup.keySet());
+    List<Integer> recipientIds = planner.listRecipientIds();
+    if (!recipientIds.equals(context.catalog().getRecipientIds())) {
+      context.commitCommand(new Command.SetRecipients(recipientIds));
+    }
     queue = new MoveQueue(moves);
     plannedNodeStates = nodeStates;
     plannedRevisions = revisions;

@@ -138,7 +138,9 @@ public final class StagePlanner {
         readableNodes.size() < members.size()
             && hasAbsentReplicaNodes(artifacts, getIds(readableNodes), members.keySet());
     int replicaCount = catalog.getSettings().countReplicas();
-    WorkerAllocation workers = WorkerAllocation.select(request, membership.reserveLeaderTime(candidates), replicaCount, demand);
+    WorkerAllocation workers =
+        WorkerAllocation.select(
+            request, membership.reserveLeaderTime(candidates), replicaCount, demand);
     return new Plan(
         workers,
         workers.participants(),

@@ -72,9 +72,7 @@ public final class TaskHost {
               getStage(request.artifactId()).rewriteParts(request);
               return true;
             });
-    services
-        .endpoint()
-        .registerAsync(TaskStealer.QUERY, this::answerQuery);
+    services.endpoint().registerAsync(TaskStealer.QUERY, this::answerQuery);
     services
         .endpoint()
         .registerAsync(

@@ -30,6 +30,19 @@ class SlowNodesTest {
   }
 
   @Test
+  void plansTheLeaderOfALargeClusterAsASlowNode() {
+    List<Member> members =
+        IntStream.rangeClosed(1, 65).mapToObj(TestMembers::createOnOwnMachine).toList();
+
+    assertThat(SlowNodes.limitLeaderSpeed(members, "address7"))
+        .filteredOn(member -> member.toRecord().isSlow())
+        .extracting(Member::getId)
+        .containsExactly(7);
+    assertThat(SlowNodes.limitLeaderSpeed(members.subList(0, 64), "address7"))
+        .noneMatch(member -> member.toRecord().isSlow());
+  }
+
+  @Test
   void changesASpeedOnlyByLargeSteps() {
     assertThat(updateAfter(2, 0.85, 1, 1)).containsOnly(100);
     assertThat(updateAfter(1, 0.5, 1, 1)).containsOnly(100);

@@ -59,7 +59,7 @@ final class ModelCluster {
 
   final Catalog catalog = new Catalog(() -> {});
   final Map<Integer, Node> nodes = new TreeMap<>();
-  private MovePlanner planner = new MovePlanner();
+  private MovePlanner planner = new MovePlanner(List.of());
 
   ModelCluster(int nodeCount) {
     IntStream.rangeClosed(1, nodeCount).forEach(id -> registerNode(id, "machine" + id, null));
@@ -165,7 +165,8 @@ final class ModelCluster {
   }
 
   void replaceLeader() {
-    planner = new MovePlanner();
+    applyCommand(new Command.SetRecipients(planner.listRecipientIds()));
+    planner = new MovePlanner(catalog.getRecipientIds());
   }
 
   List<Move> planMoves(Set<Move.Group> movingGroups) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.control.model.ReplicaHealth;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.storage.BlobId;
-import io.deltaspan.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -176,7 +175,6 @@ class MovePlannerTest {
   }
 
   @Test
-  @ExpectedFailure("copies of the new node")
   void completesTheLastQuarterOfAShareUnderTheNextLeader() {
     cluster = new ModelCluster(4);
     loadWithResult(20, part -> rotateNodes(part, 4));
@@ -188,6 +186,8 @@ class MovePlannerTest {
     cluster.replaceLeader();
     cluster.reconcileGroups();
     assertThat(node.blobs).as("copies of the new node").hasSize(24);
+    cluster.replaceLeader();
+    assertThat(cluster.catalog.getRecipientIds()).isEmpty();
   }
 
   @Test

@@ -62,7 +62,9 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
             .withResponse(Health.class)
             .serve(this::describeHealth),
         declarePublic(
-                "GET /v1/ready", "getReadiness", "Succeeds while the node hears from a leader.")
+                "GET /v1/ready",
+                "getReadiness",
+                "Succeeds while the node hears from a leader and accepts requests.")
             .withResponse(Health.class)
             .serve(_ -> checkReady()),
         declare(

@@ -76,6 +76,7 @@ public final class CatalogViews {
         view.health().underReplicatedCount(),
         view.health().lostCount(),
         view.health().misplacedCount(),
+        view.health().uncountedNodeCount(),
         view.pendingAuditCount(),
         view.disk().capacityBytes(),
         view.disk().headroomBytes(),
@@ -95,6 +96,7 @@ public final class CatalogViews {
         record.state() == NodeRecord.State.UP && view.excludedNodeIds().contains(node.id())
             ? "excluded"
             : record.state().name().toLowerCase(Locale.ROOT),
+        view.drainingNodeIds().contains(node.id()),
         view.voterAddresses().contains(node.address()),
         view.leaderAddress().equals(node.address()),
         record.pid(),

@@ -63,6 +63,10 @@ public final class ClusterMetrics {
     metrics.addGauge(
         "deltaspan_misplaced_parts", "Parts with two copies in one zone.", status::misplacedCount);
     metrics.addGauge(
+        "deltaspan_uncounted_nodes",
+        "Nodes whose copies a new leader has yet to count.",
+        status::uncountedNodeCount);
+    metrics.addGauge(
         "deltaspan_capacity_bytes",
         "Size of one copy of all data that leaves room for repair.",
         status::capacityBytes);
@@ -72,7 +76,7 @@ public final class ClusterMetrics {
         status::headroomBytes);
     metrics.addGauge(
         "deltaspan_accepting_jobs",
-        "1 while enough machines are up for loads and jobs, else 0.",
+        "1 while the cluster accepts loads and jobs, else 0.",
         () -> status.writeRefusal() == null ? 1 : 0);
     LongSummaryStatistics sizes =
         snapshots.mapToLong(each -> each.sizeBytes() + each.indexSizeBytes()).summaryStatistics();
