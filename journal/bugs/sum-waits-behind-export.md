@@ -1,0 +1,14 @@
+# `distance --sum` waited behind other users' exports
+
+**Found by** a model tester who did not write the code.
+
+**Symptom.** Beside three large exports, `distance --sum` timed out after 91 s, and called the cluster unreachable.
+
+**Cause.** It was a task in the one FIFO queue that held all pieces of all downloads. Abandoned reads also kept running.
+
+**Fix.** `distance` and `path` sum along the route of `path`, on the threads of lookups. `RouteExecutor` has a queue per request, and serves them round-robin. The rounds of routes, and the names of
+long lists, have queues apart from tables and lookups. An interrupt cancels a read's tasks, also those that wait on other nodes.
+
+**Tests.** `RouteExecutorTest`, `ScatterGatherTest.cancelsRemoteTaskWhenTheReaderIsInterrupted`. `RouteExportTest` compares the sums with the oracle.
+
+**Cost.** A running piece is not preempted, so a small export can wait for one piece of each other request.
