@@ -6,9 +6,11 @@
 
 **Cause.** It was a task in the one FIFO queue that held all pieces of all downloads. Abandoned reads also kept running.
 
-**Fix.** `distance` and `path` sum along the route of `path`, on the threads of lookups. `RouteExecutor` has a queue per request, and serves them round-robin. The rounds of routes, and the names of
+**Fix.** `distance` and `path` sum along the route of `path`, on the threads of lookups. `RouteExecutor` has a queue per request, and serves them round-robin; every second turn goes to the smallest task. The rounds of routes, and the names of
 long lists, have queues apart from tables and lookups. An interrupt cancels a read's tasks, also those that wait on other nodes.
+
+**What failed.** With round-robin alone, an export of 0.3 s took 148 s among 40 requests on four cores, most of which were one large task.
 
 **Tests.** `RouteExecutorTest`, `ScatterGatherTest.cancelsRemoteTaskWhenTheReaderIsInterrupted`. `RouteExportTest` compares the sums with the oracle.
 
-**Cost.** A running piece is not preempted, so a small export can wait for one piece of each other request.
+**Cost.** A running piece is not preempted, so a small export waits for the end of one or two.

@@ -137,6 +137,13 @@ class BoundedRoutesTest {
   }
 
   @Test
+  void refusesMoreThanTwentyMillionRoutes() {
+    
+    Job job = runSearch(listChainEdges(4500, Integer::toString), IntStream.range(0, 4500).boxed());
+    cluster.run("export", job.jobId(), "--routes", "--output=-").requireFailure(2, "at most 20000000 routes");
+  }
+
+  @Test
   void finishesConcurrentFlowsThatEachNeedMostOfTheMemory() {
     Job job = runSearch(listChainEdges(1000, Integer::toString), Stream.of(0));
     Path demands = writeDemands(IntStream.range(0, 900_000).mapToObj(row -> "0," + (1 + row % 1000)));

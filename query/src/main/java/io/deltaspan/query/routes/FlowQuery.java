@@ -257,8 +257,7 @@ public final class FlowQuery implements AutoCloseable {
     return service
         .getExecutor()
         .submitTask(
-            this,
-            (long) BYTES_PER_TASK_ROW * (end - start),
+            this, end - start, (long) BYTES_PER_TASK_ROW * (end - start),
             taskMemory -> routeRows(order, start, end, taskMemory));
   }
 

@@ -1,5 +1,8 @@
 package io.deltaspan.query.routes;
 
+import java.util.Objects;
+import java.util.Comparator;
+import java.util.Collections;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.engine.route.RouteTracer;
 import java.time.Duration;
@@ -18,16 +21,20 @@ import java.util.function.Function;
 /**
  * Runs the tasks that call cells and assemble their responses. Those wait for the executors of
  * other nodes, so they have threads and memory of their own. Each request has a queue, and the
- * queues are served round-robin.
+ * queues are served round-robin. A task cannot be preempted, so every second turn goes to the
+ * smallest one.
  */
 public final class RouteExecutor {
   /** A task waits only for the few that have a thread, and its request can interrupt it. */
   private static final Duration MEMORY_TIMEOUT = Duration.ofHours(1);
 
+  private record SizedTask(long pairCount, Runnable action) {}
+
   private final long capacityBytes;
   private final MemoryPool memory;
   private final ThreadPoolExecutor threads;
-  private final SequencedMap<Object, Deque<Runnable>> tasksOfRequest = new LinkedHashMap<>();
+  private final SequencedMap<Object, Deque<SizedTask>> tasksOfRequest = new LinkedHashMap<>();
+ private long turnCount;
 
   /** Half of {@code capacityBytes} is divided among the threads' tracers. */
   RouteExecutor(int threadCount, long capacityBytes) {
@@ -87,12 +94,12 @@ public final class RouteExecutor {
    * @param dataBytes the memory that the task needs beside its tracer's
    */
   public <T> CompletableFuture<T> submitTask(
-      Object requestKey, long dataBytes, Function<TaskMemory, T> function) {
+      Object requestKey, long pairCount, long dataBytes, Function<TaskMemory, T> function) {
     CompletableFuture<T> result = new CompletableFuture<>();
     FutureTask<?> task = new FutureTask<>(() -> runTask(dataBytes, function, result), null);
     var _ = result.whenComplete((_, _) -> task.cancel(result.isCancelled()));
     synchronized (this) {
-      tasksOfRequest.computeIfAbsent(requestKey, _ -> new ArrayDeque<>()).add(task);
+      tasksOfRequest.computeIfAbsent(requestKey, _ -> new ArrayDeque<>()).add(new SizedTask(pairCount, task));
     }
     threads.execute(() -> takeNextTask().run());
     return result;
@@ -113,12 +120,18 @@ public final class RouteExecutor {
   }
 
   private synchronized Runnable takeNextTask() {
-    Map.Entry<Object, Deque<Runnable>> request = tasksOfRequest.pollFirstEntry();
-    Runnable task = request.getValue().remove();
-    if (!request.getValue().isEmpty()) {
-      tasksOfRequest.put(request.getKey(), request.getValue());
+    Object requestKey =
+        turnCount++ % 2 == 0
+            ? tasksOfRequest.firstEntry().getKey()
+            : Collections.min(
+                tasksOfRequest.keySet(),
+                Comparator.comparingLong(key -> Objects.requireNonNull(tasksOfRequest.get(key)).element().pairCount()));
+    Deque<SizedTask> tasks = Objects.requireNonNull(tasksOfRequest.remove(requestKey));
+    SizedTask task = tasks.remove();
+    if (!tasks.isEmpty()) {
+      tasksOfRequest.put(requestKey, tasks);
     }
-    return task;
+    return task.action();
   }
 
   /** Returns how many tasks of one request should be submitted at a time. */

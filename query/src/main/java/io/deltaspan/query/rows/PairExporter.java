@@ -369,14 +369,14 @@ public record PairExporter(
   Future<List<byte[]>> submitSplit(ResultCatalog.Result result, ExportPiece split) {
     PairSelection selection = PairSelection.parseSplit(results, resolver, result, split);
     PairBlock block = Objects.requireNonNull(split.block());
-    long rowCount =
-        selection.countRows(selection.countPiecePairs(split.cell(), block, split.index()));
+    long pairCount = selection.countPiecePairs(split.cell(), block, split.index());
+    long rowCount = selection.countRows(pairCount);
     int sizeClass = Long.numberOfLeadingZeros(selection.countPairs(split.cell(), block));
     return routes
         .getExecutor()
         .submitTask(
             new DownloadKey(result.job().jobId(), split.export(), sizeClass),
-            selection.estimateEncoderBytes(rowCount),
+            pairCount, selection.estimateEncoderBytes(rowCount),
             memory -> {
               selection.checkPieceRows(rowCount, memory.getCapacityBytes());
               PairTable table =

@@ -53,7 +53,7 @@ public final class RouteCutter {
    * Asks for the ends of a piece's parts, or unless {@code countsEdges} for its number of routes.
    */
   private record Task(
-      UUID planId, String jobId, ExportPiece piece, long tableBytes, boolean countsEdges) {}
+      UUID planId, String jobId, ExportPiece piece, long pairCount, long tableBytes, boolean countsEdges) {}
 
   private record PieceKey(int blockIndex, int index) {}
 
@@ -160,13 +160,12 @@ public final class RouteCutter {
           () -> windowSize,
           key -> {
             CellBlock block = blocks.get(key.blockIndex());
-            Task task =
-                new Task(
+            long pairCount = selection.countPiecePairs(block.cell(), block.block(), key.index());
+ Task task = new Task(
                     planId,
                     result.job().jobId(),
                     new ExportPiece(export, block.cell(), key.index(), null, null, block.block()),
-                    selection.estimateTableBytes(
-                        selection.countPiecePairs(block.cell(), block.block(), key.index())),
+                    pairCount, selection.estimateTableBytes(pairCount),
                     countsEdges);
             int cell =
                 (int)
@@ -190,7 +189,7 @@ public final class RouteCutter {
         .getExecutor()
         .submitTask(
             task.planId(),
-            task.tableBytes(),
+            task.pairCount(), task.tableBytes(),
             memory ->
                 results.readResult(
                     task.jobId(),
