@@ -13,8 +13,8 @@
 | A cursor for every vertex | Not built: the follow-up round trips would delay all routes of an ordinary round |
 | A cursor for hubs and for the first vertex of each cell; other vertices get all candidates or none | Chosen. An unanswered vertex stays in the frontier, and every round makes progress in every cell |
 
-The bytes that the trees leave are divided among the cells. If the trees outgrow their part, the last ones are dropped and the others continue. One tree is divided by targets, and one route takes the memory
-of all tasks, after releasing its own.
+The bytes that the trees leave are divided among the cells. If the trees outgrow their part, the last ones are dropped and the others continue. One tree is divided by targets, and a tree of long routes takes the memory
+of all tasks, after releasing its own. At first it kept its division after that, and traced one path of 300,000 edges again for each of 2,000 targets.
 
 Bounds alone would send 400 million candidates for the flows of a complete graph. But each arc from a ghost bounds that ghost's distance from below, and only the arcs that give the largest bound can be tight.
 In the test's complete graph that leaves under 1,000 of 30,000 arcs. It excludes nothing if all weights are equal. Sending the ghosts' distances to the cell would, at the cost of another kind of call; it was not built.

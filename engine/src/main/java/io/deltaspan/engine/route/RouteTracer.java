@@ -27,7 +27,7 @@ public final class RouteTracer {
   public interface Memory {
     long getSizeBytes();
 
-    /** Waits for more memory, for one route. Returns false if there is no more. */
+    /** Waits for more memory, for one tree. Returns false if there is no more. */
     boolean expandReservation();
   }
 
@@ -36,6 +36,9 @@ public final class RouteTracer {
 
   /** Fewer targets rarely shrink a region of zero weight, so its refusal takes larger steps. */
   private static final int LEVEL_DIVISOR = 32;
+
+  /** A tree with more arcs per target gets more memory, since its parts would repeat shared arcs. */
+  private static final int LONG_ROUTE_ARC_COUNT = 64;
 
   private final SnapshotLayout layout;
   private final RouteCells cells;
@@ -91,9 +94,12 @@ public final class RouteTracer {
       }
       if (!block.growTrees(trees)) {
         boolean isLevel = trees.removeFirst().hasMostlyLevelArcs();
-        if (cuts[1] - start > 1) {
-          maxTargetCount = Math.ceilDiv(cuts[1] - start, isLevel ? LEVEL_DIVISOR : 2);
-        } else if (!memory.expandReservation()) {
+        int targetCount = cuts[1] - start;
+        if (targetCount <= Math.ceilDiv(block.getMaxArcCount(), LONG_ROUTE_ARC_COUNT) && memory.expandReservation()) {
+          maxTargetCount = Integer.MAX_VALUE;
+        } else if (targetCount > 1) {
+          maxTargetCount = Math.ceilDiv(targetCount, isLevel ? LEVEL_DIVISOR : 2);
+        } else {
           throw createRefusal(isLevel, block.getMaxArcCount());
         }
         continue;
@@ -132,7 +138,7 @@ public final class RouteTracer {
         end++;
       }
       sweepCount += estimateSweepCount(layout, end - first);
-      long pairCount = end - start;
+      long pairCount = (long) end - start;
       if (end - first > maxTargetCount
           || sweepCount > maxSweepCount
           || pairCount > pairLimit

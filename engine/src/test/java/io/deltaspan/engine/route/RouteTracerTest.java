@@ -359,6 +359,15 @@ class RouteTracerTest {
     chain.assertRoutes(Detail.ALL_ARCS, 99, id -> id == 499);
   }
 
+  @Test
+  void tracesLongSharedRouteOnceForAllTargets() {
+    OracleCells chain = new OracleCells(createChain(2000, 1), 3, NO_HUBS, 0, 0);
+    chain.expansionFactor = 6;
+    chain.assertRoutes(Detail.ALL_ARCS, 500, id -> id >= 1900);
+    // The attempts without the larger memory take 500 arcs each.
+    assertThat(chain.arcCount).isLessThan(6000);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"SUMS", "ALL_ARCS"})
   void sharesRoundsAmongAllSources(Detail detail) {

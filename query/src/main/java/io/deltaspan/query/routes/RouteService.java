@@ -10,6 +10,9 @@ import io.deltaspan.query.result.VertexResolver;
  * eighth of the memory budget, and assembles the responses of cells in a quarter of the budget.
  */
 public final class RouteService {
+  /** More threads in the same memory would only divide their blocks. */
+  private static final int MIN_THREAD_BYTES = 16 << 20;
+
   final ResultCatalog results;
   final VertexResolver resolver;
   final ScatterGather replicaNodes;
@@ -32,8 +35,9 @@ public final class RouteService {
             CellCall.LIST_CODEC,
             CellCall.RESPONSE_CODEC,
             new CellService(results, resources, cacheBytes)::submitCall);
-    executor =
-        new RouteExecutor(resources.lookupThreads().countThreads(), 4 * resources.requestBytes());
+    long capacityBytes = 4 * resources.requestBytes();
+    int threadCount = Math.clamp(capacityBytes / MIN_THREAD_BYTES, 2, resources.lookupThreads().countThreads());
+    executor = new RouteExecutor(threadCount, capacityBytes);
   }
 
   public RouteExecutor getExecutor() {
