@@ -1,6 +1,6 @@
 # Flows on a complete graph exhausted the heaps
 
-**Found by** a model tester who did not write the code.
+**Found by** a model tester who did not write the code. Another found the same with 3 million parallel edges.
 
 **Symptom.** 400,000 demands on a complete graph of 2,000 vertices made up to four of five nodes exit.
 

@@ -27,7 +27,9 @@ class BoundedRoutesTest {
 
   @BeforeAll
   static void startCluster() {
-    cluster = new ProcessCluster("bounded-routes", "--nodes=2", "--fault-tolerance=0", "--memory-per-node=256m");
+    cluster =
+        new ProcessCluster(
+            "bounded-routes", "--nodes=2", "--fault-tolerance=0", "--memory-per-node=256m");
   }
 
   @AfterAll
@@ -75,9 +77,16 @@ class BoundedRoutesTest {
             IntStream.range(0, hub).mapToObj(leaf -> leaf + "," + hub + ",0"),
             IntStream.range(0, 16).mapToObj(source -> hub - 1 - source));
     cluster
-        .run("export", job.jobId(), "--sum=km", "--targets-file", writeIds(Stream.of(5)), "--output=-")
+        .run(
+            "export",
+            job.jobId(),
+            "--sum=km",
+            "--targets-file",
+            writeIds(Stream.of(5)),
+            "--output=-")
         .requireFailure(3, "zero-weight edges", "MiB");
-    assertThat(cluster.run("distance", job.jobId(), hub - 1, 5, "--sum=km").listLines()).containsExactly("0,2");
+    assertThat(cluster.run("distance", job.jobId(), hub - 1, 5, "--sum=km").listLines())
+        .containsExactly("0,2");
   }
 
   @Test
@@ -86,8 +95,10 @@ class BoundedRoutesTest {
     int sourceCount = 32;
     Job job =
         runSearch(
-            IntStream.range(0, vertexCount).boxed()
-                .flatMap(tail -> IntStream.range(0, tail).mapToObj(head -> tail + "," + head + ",1")),
+            IntStream.range(0, vertexCount)
+                .boxed()
+                .flatMap(
+                    tail -> IntStream.range(0, tail).mapToObj(head -> tail + "," + head + ",1")),
             IntStream.range(vertexCount - sourceCount, vertexCount).boxed());
     Path demands =
         writeDemands(
@@ -108,20 +119,32 @@ class BoundedRoutesTest {
     assertThat(cluster.run("distance", job.jobId(), 0, 450_000, "--sum=km").listLines())
         .containsExactly("450000,450000");
     cluster
-        .run("export", job.jobId(), "--routes", "--targets-file", writeIds(Stream.of(450_000)), "--output=-")
+        .run(
+            "export",
+            job.jobId(),
+            "--routes",
+            "--targets-file",
+            writeIds(Stream.of(450_000)),
+            "--output=-")
         .requireFailure(3, "the 450000 rows of a route", "MiB");
-    runFlows(job, writeDemands(Stream.of("0,450000"))).requireFailure(3, "a route has more than", "MiB");
+    runFlows(job, writeDemands(Stream.of("0,450000")))
+        .requireFailure(3, "a route has more than", "MiB");
   }
 
   @Test
   void cutsPiecesByTheLongestId() throws IOException, InterruptedException {
     int sourceCount = 8;
     int edgeCount = 12_000;
-    IntFunction<String> idOfVertex = vertex -> vertex < sourceCount ? "D" + vertex : "x".repeat(1000) + vertex;
-    Job job = runSearch(listChainEdges(edgeCount, idOfVertex), IntStream.range(0, sourceCount).mapToObj(idOfVertex));
+    IntFunction<String> idOfVertex =
+        vertex -> vertex < sourceCount ? "D" + vertex : "x".repeat(1000) + vertex;
+    Job job =
+        runSearch(
+            listChainEdges(edgeCount, idOfVertex),
+            IntStream.range(0, sourceCount).mapToObj(idOfVertex));
     HttpResponse<byte[]> response =
         cluster.sendAsRoot(
-            cluster.createRequest("POST", "/v1/jobs/" + job.jobId() + "/export-plan", "{\"predecessors\":true}"),
+            cluster.createRequest(
+                "POST", "/v1/jobs/" + job.jobId() + "/export-plan", "{\"predecessors\":true}"),
             HttpResponse.BodyHandlers.ofByteArray());
     long pieceCount = Json.decode(response.body(), ExportPlan.class).countPieces();
     Path output = cluster.writeFile("");
@@ -138,19 +161,26 @@ class BoundedRoutesTest {
 
   @Test
   void refusesMoreThanTwentyMillionRoutes() {
-    
+
     Job job = runSearch(listChainEdges(4500, Integer::toString), IntStream.range(0, 4500).boxed());
-    cluster.run("export", job.jobId(), "--routes", "--output=-").requireFailure(2, "at most 20000000 routes");
+    cluster
+        .run("export", job.jobId(), "--routes", "--output=-")
+        .requireFailure(2, "at most 20000000 routes");
   }
 
   @Test
   void finishesConcurrentFlowsThatEachNeedMostOfTheMemory() {
     Job job = runSearch(listChainEdges(1000, Integer::toString), Stream.of(0));
-    Path demands = writeDemands(IntStream.range(0, 900_000).mapToObj(row -> "0," + (1 + row % 1000)));
+    Path demands =
+        writeDemands(IntStream.range(0, 900_000).mapToObj(row -> "0," + (1 + row % 1000)));
     List<CompletableFuture<CommandResult>> requests =
-        Stream.generate(() -> CompletableFuture.supplyAsync(() -> runFlows(job, demands), Thread::startVirtualThread))
+        Stream.generate(
+                () ->
+                    CompletableFuture.supplyAsync(
+                        () -> runFlows(job, demands), Thread::startVirtualThread))
             .limit(4)
             .toList();
-    requests.forEach(request -> assertThat(request.join().listLines()).hasSize(1001).contains("0,0,1,900000"));
+    requests.forEach(
+        request -> assertThat(request.join().listLines()).hasSize(1001).contains("0,0,1,900000"));
   }
 }

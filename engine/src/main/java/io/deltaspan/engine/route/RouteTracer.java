@@ -37,7 +37,9 @@ public final class RouteTracer {
   /** Fewer targets rarely shrink a region of zero weight, so its refusal takes larger steps. */
   private static final int LEVEL_DIVISOR = 32;
 
-  /** A tree with more arcs per target gets more memory, since its parts would repeat shared arcs. */
+  /**
+   * A tree with more arcs per target gets more memory, since its parts would repeat shared arcs.
+   */
   private static final int LONG_ROUTE_ARC_COUNT = 64;
 
   private final SnapshotLayout layout;
@@ -95,7 +97,8 @@ public final class RouteTracer {
       if (!block.growTrees(trees)) {
         boolean isLevel = trees.removeFirst().hasMostlyLevelArcs();
         int targetCount = cuts[1] - start;
-        if (targetCount <= Math.ceilDiv(block.getMaxArcCount(), LONG_ROUTE_ARC_COUNT) && memory.expandReservation()) {
+        if (targetCount <= Math.ceilDiv(block.getMaxArcCount(), LONG_ROUTE_ARC_COUNT)
+            && memory.expandReservation()) {
           maxTargetCount = Integer.MAX_VALUE;
         } else if (targetCount > 1) {
           maxTargetCount = Math.ceilDiv(targetCount, isLevel ? LEVEL_DIVISOR : 2);

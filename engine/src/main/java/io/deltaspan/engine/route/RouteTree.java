@@ -237,7 +237,9 @@ public final class RouteTree {
 
   /** Returns the tree's memory in the unit of an arc with its head. */
   long countChargedArcs() {
-    return (long) OVERHEAD_ARC_COUNT + Math.max(tails.size(), addresses.size()) + hubDistances.size() / 2;
+    return (long) OVERHEAD_ARC_COUNT
+        + Math.max(tails.size(), addresses.size())
+        + hubDistances.size() / 2;
   }
 
   boolean hasMostlyLevelArcs() {

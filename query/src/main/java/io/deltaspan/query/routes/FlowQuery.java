@@ -257,7 +257,9 @@ public final class FlowQuery implements AutoCloseable {
     return service
         .getExecutor()
         .submitTask(
-            this, end - start, (long) BYTES_PER_TASK_ROW * (end - start),
+            this,
+            end - start,
+            (long) BYTES_PER_TASK_ROW * (end - start),
             taskMemory -> routeRows(order, start, end, taskMemory));
   }
 

@@ -1,15 +1,14 @@
 package io.deltaspan.query.routes;
 
-import java.util.Objects;
-import java.util.Comparator;
-import java.util.Collections;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.engine.route.RouteTracer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -34,7 +33,7 @@ public final class RouteExecutor {
   private final MemoryPool memory;
   private final ThreadPoolExecutor threads;
   private final SequencedMap<Object, Deque<SizedTask>> tasksOfRequest = new LinkedHashMap<>();
- private long turnCount;
+  private long turnCount;
 
   /** Half of {@code capacityBytes} is divided among the threads' tracers. */
   RouteExecutor(int threadCount, long capacityBytes) {
@@ -99,7 +98,9 @@ public final class RouteExecutor {
     FutureTask<?> task = new FutureTask<>(() -> runTask(dataBytes, function, result), null);
     var _ = result.whenComplete((_, _) -> task.cancel(result.isCancelled()));
     synchronized (this) {
-      tasksOfRequest.computeIfAbsent(requestKey, _ -> new ArrayDeque<>()).add(new SizedTask(pairCount, task));
+      tasksOfRequest
+          .computeIfAbsent(requestKey, _ -> new ArrayDeque<>())
+          .add(new SizedTask(pairCount, task));
     }
     threads.execute(() -> takeNextTask().run());
     return result;
@@ -125,7 +126,8 @@ public final class RouteExecutor {
             ? tasksOfRequest.firstEntry().getKey()
             : Collections.min(
                 tasksOfRequest.keySet(),
-                Comparator.comparingLong(key -> Objects.requireNonNull(tasksOfRequest.get(key)).element().pairCount()));
+                Comparator.comparingLong(
+                    key -> Objects.requireNonNull(tasksOfRequest.get(key)).element().pairCount()));
     Deque<SizedTask> tasks = Objects.requireNonNull(tasksOfRequest.remove(requestKey));
     SizedTask task = tasks.remove();
     if (!tasks.isEmpty()) {

@@ -36,7 +36,8 @@ public final class RouteService {
             CellCall.RESPONSE_CODEC,
             new CellService(results, resources, cacheBytes)::submitCall);
     long capacityBytes = 4 * resources.requestBytes();
-    int threadCount = Math.clamp(capacityBytes / MIN_THREAD_BYTES, 2, resources.lookupThreads().countThreads());
+    int threadCount =
+        Math.clamp(capacityBytes / MIN_THREAD_BYTES, 2, resources.lookupThreads().countThreads());
     executor = new RouteExecutor(threadCount, capacityBytes);
   }
 

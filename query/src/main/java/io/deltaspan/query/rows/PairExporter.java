@@ -376,7 +376,8 @@ public record PairExporter(
         .getExecutor()
         .submitTask(
             new DownloadKey(result.job().jobId(), split.export(), sizeClass),
-            pairCount, selection.estimateEncoderBytes(rowCount),
+            pairCount,
+            selection.estimateEncoderBytes(rowCount),
             memory -> {
               selection.checkPieceRows(rowCount, memory.getCapacityBytes());
               PairTable table =

@@ -53,7 +53,12 @@ public final class RouteCutter {
    * Asks for the ends of a piece's parts, or unless {@code countsEdges} for its number of routes.
    */
   private record Task(
-      UUID planId, String jobId, ExportPiece piece, long pairCount, long tableBytes, boolean countsEdges) {}
+      UUID planId,
+      String jobId,
+      ExportPiece piece,
+      long pairCount,
+      long tableBytes,
+      boolean countsEdges) {}
 
   private record PieceKey(int blockIndex, int index) {}
 
@@ -161,11 +166,13 @@ public final class RouteCutter {
           key -> {
             CellBlock block = blocks.get(key.blockIndex());
             long pairCount = selection.countPiecePairs(block.cell(), block.block(), key.index());
- Task task = new Task(
+            Task task =
+                new Task(
                     planId,
                     result.job().jobId(),
                     new ExportPiece(export, block.cell(), key.index(), null, null, block.block()),
-                    pairCount, selection.estimateTableBytes(pairCount),
+                    pairCount,
+                    selection.estimateTableBytes(pairCount),
                     countsEdges);
             int cell =
                 (int)
@@ -189,7 +196,8 @@ public final class RouteCutter {
         .getExecutor()
         .submitTask(
             task.planId(),
-            task.pairCount(), task.tableBytes(),
+            task.pairCount(),
+            task.tableBytes(),
             memory ->
                 results.readResult(
                     task.jobId(),

@@ -1,6 +1,5 @@
 package io.deltaspan.query.routes;
 
-import java.util.function.ToLongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.Futures;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,7 +24,9 @@ class RouteExecutorTest {
     List<Future<Boolean>> tasks = new ArrayList<>();
     tasks.add(executor.submitTask("gate", 1, 0, _ -> gate.join()));
     for (String name : names) {
-      tasks.add(executor.submitTask(name.charAt(0), pairCountOfTask.applyAsLong(name), 0, _ -> order.add(name)));
+      tasks.add(
+          executor.submitTask(
+              name.charAt(0), pairCountOfTask.applyAsLong(name), 0, _ -> order.add(name)));
     }
     gate.complete(true);
     tasks.forEach(Futures::awaitResult);
@@ -33,12 +35,14 @@ class RouteExecutorTest {
 
   @Test
   void servesRequestsRoundRobin() {
-    assertThat(runTasks(_ -> 1, "a1", "a2", "a3", "b1", "b2", "c1")).containsExactly("a1", "b1", "c1", "a2", "b2", "a3");
+    assertThat(runTasks(_ -> 1, "a1", "a2", "a3", "b1", "b2", "c1"))
+        .containsExactly("a1", "b1", "c1", "a2", "b2", "a3");
   }
 
   @Test
   void givesEverySecondTurnToTheSmallestTask() {
-    assertThat(runTasks(name -> name.startsWith("s") ? 1 : 1000, "a1", "b1", "c1", "s1", "s2", "s3"))
+    assertThat(
+            runTasks(name -> name.startsWith("s") ? 1 : 1000, "a1", "b1", "c1", "s1", "s2", "s3"))
         .containsExactly("s1", "a1", "s2", "b1", "s3", "c1");
   }
 
@@ -50,7 +54,9 @@ class RouteExecutorTest {
         Stream.generate(
                 () ->
                     executor.submitTask(
-                        "request", 1, 500,
+                        "request",
+                        1,
+                        500,
                         memory -> {
                           assertThat(memory.getSizeBytes()).isEqualTo(1000);
                           barrier.arriveAndAwaitAdvance();
@@ -69,7 +75,9 @@ class RouteExecutorTest {
     CompletableFuture<Boolean> started = new CompletableFuture<>();
     Future<Object> hung =
         executor.submitTask(
-            "first", 1, 1000,
+            "first",
+            1,
+            1000,
             _ -> {
               started.complete(true);
               return Futures.awaitResult(new CompletableFuture<>());
