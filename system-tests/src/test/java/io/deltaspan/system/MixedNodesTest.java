@@ -29,7 +29,7 @@ class MixedNodesTest {
                   .setNodeCount(2)
                   .setFaultTolerance(0)
                   .setHeapBytes(256 << 20)
-                  .setThreadCount(1));
+                  .setThreadCount(2));
       for (LocalNode node : launcher.getNodes()) {
         List<String> options =
             node.getIndex() == 0
@@ -40,12 +40,12 @@ class MixedNodesTest {
         launcher.setExtraJavaOptions(options).startNode(node);
       }
       launcher.start();
-      int width = 200;
+      int vertexCount = 62_500;
       SplittableRandom random = new SplittableRandom(1);
       TestGraph graph =
           TestGraph.fromTriples(
               false,
-              LongStream.range(0, (long) width * width)
+              LongStream.range(0, vertexCount)
                   .flatMap(
                       vertex ->
                           LongStream.of(
@@ -53,11 +53,11 @@ class MixedNodesTest {
                               vertex + 1,
                               random.nextInt(1, 50),
                               vertex,
-                              vertex + width,
+                              random.nextInt(vertexCount),
                               random.nextInt(1, 50)))
                   .toArray());
       String snapshot = cluster.loadGraph(graph);
-      for (int sourceCount : new int[] {1, 16}) {
+      for (int sourceCount : new int[] {1, 4, 16}) {
         List<String> sources =
             LongStream.range(0, sourceCount).mapToObj(index -> "" + index * 2003).toList();
         Path sourcesFile = cluster.writeFile(String.join("\n", sources) + "\n");
