@@ -197,7 +197,7 @@ public final class NodeServer implements AutoCloseable {
                 config.memoryBytes()),
             ImportDirectories.fromStores(locations.importStores())
                 .excludePaths(nodeFiles::isPrivate),
-            new SpillDirectory(directory));
+            new SpillDirectory(directory), memory);
     resources.push(timer::shutdownNow);
     CredentialsScrubber credentialsScrubber =
         new CredentialsScrubber(config.credentialsFile(), credentials);

@@ -16,6 +16,9 @@ import java.util.List;
  * own encoding, so a derivation that needs more decimals still shares the other cells.
  */
 public final class CellAttributes {
+  /** The memory in which a value is written: the old and the new one, and three encoded copies. */
+  public static final int WRITING_BYTES_PER_VALUE = 40;
+
   /** Replaces the decimal count of a column of doubles. */
   private static final int DOUBLES = 127;
 

@@ -6,6 +6,8 @@ import io.deltaspan.common.FormatVersion;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.Arrays;
+import io.deltaspan.format.PartSource;
 
 /**
  * The text ids of one cell in UTF-8, by local index, mirrors and ghosts included.
@@ -13,7 +15,15 @@ import java.util.stream.IntStream;
  * @param offsets the start of each name in {@code bytes}, then the end of the last
  */
 public record VertexNames(byte[] bytes, int[] offsets) {
+  /** The copies of a cell's names that exist while they are collected, encoded and sent. */
+  public static final long WRITING_COPY_COUNT = 5;
+
   private static final int FORMAT_VERSION = 1;
+
+  /** The first block of the packed lengths, which lies within {@link #HEAD_BYTES}. */
+  private static final int SAMPLE_LENGTH = 256;
+
+  private static final int HEAD_BYTES = 1024;
 
   public static VertexNames fromNames(List<String> names) {
     ByteWriter output = new ByteWriter();
@@ -23,6 +33,14 @@ public record VertexNames(byte[] bytes, int[] offsets) {
       offsets[index + 1] = output.putBytes(name, 0, name.length).getSize();
     }
     return new VertexNames(output.toByteArray(), offsets);
+  }
+
+  /** Returns the mean length of the first names in the part {@code partId}, from one short read. */
+  public static long estimateMeanLength(PartSource parts, int partId) {
+    ByteReader input = FormatVersion.openPart(parts.readRange(partId, 0, HEAD_BYTES), "vertex names", FORMAT_VERSION);
+    long[] lengths = new long[Math.min(input.getVarInt(), SAMPLE_LENGTH)];
+    input.getPackedBlocks(lengths, 0, lengths.length);
+    return Math.ceilDiv(Arrays.stream(lengths).sum(), Math.max(1, lengths.length));
   }
 
   public int getLength(int localIndex) {

@@ -23,12 +23,17 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import java.util.IntSummaryStatistics;
+import java.util.stream.Collectors;
+import io.deltaspan.format.snapshot.CellLayout;
 
 /**
  * Writes the {@link CellCoordinates} and {@link CellBoxes} of a load, or those that a derivation
  * changes.
  */
 public final class CoordinateWriter {
+  /** The cells of a table's vertices are looked up if it has at most one row per this many. */
+  private static final int VERTICES_PER_LOOKUP = 256;
 
   private record Cell(int ownedCount, SpillBuffer vertexIds) {}
 
@@ -132,9 +137,8 @@ public final class CoordinateWriter {
       return;
     }
     worker.reportProgress("writing coordinates", 0.98);
-    // Any cell may have a listed vertex as a ghost or a mirror.
     for (int cell :
-        base == null || table == null ? new int[0] : base.listCells(exchange.getRank())) {
+        base == null || table == null ? new int[0] : listAffectedCells(base, table)) {
       exchange.checkAborted();
       cells.computeIfAbsent(
           cell,
@@ -160,6 +164,31 @@ public final class CoordinateWriter {
               .formatted(unmatchedCount, table.locateRow(rows.unmatched())));
     }
     writeCells(join, layout, notes);
+  }
+
+  /** Collective: returns the own cells that may have a vertex of {@code table}, also as a ghost or a mirror. */
+  private int[] listAffectedCells(BaseSnapshot base, ValueTable table) {
+    int[] ownCells = base.listCells(exchange.getRank());
+    if (baseValues == null || table.getRowCount() > base.layout().vertexCount() / VERTICES_PER_LOOKUP) {
+      return ownCells;
+    }
+    long[] flags = new long[base.layout().countCells()];
+    Map<Integer, IntSummaryStatistics> indexesOfCell =
+        table.streamKeys().flatMapToLong(Arrays::stream).map(base::findAddress).filter(address -> address != VertexAddress.ABSENT).boxed()
+            .collect(Collectors.groupingBy(VertexAddress::getCellIndex, Collectors.summarizingInt(VertexAddress::getLocalIndex)));
+    indexesOfCell.forEach(
+        (cell, indexes) -> {
+          exchange.checkAborted();
+          flags[cell] = 1;
+          CellLayout owner = SnapshotReader.open(base.parts()).readLayout(cell);
+          if (indexes.getMax() >= owner.firstHub()) {
+            Arrays.fill(flags, 1);
+          } else if (indexes.getMin() < owner.boundaryCount()) {
+            Arrays.stream(owner.ghostAddresses()).forEach(address -> flags[VertexAddress.getCellIndex(address)] = 1);
+          }
+        });
+    long[] allFlags = exchange.allReduce(flags, Exchange.Reducer.MAX);
+    return Arrays.stream(ownCells).filter(cell -> allFlags[cell] != 0).toArray();
   }
 
   private void writeCells(ValueJoin joined, SnapshotLayout layout, List<String> notes) {
@@ -200,9 +229,10 @@ public final class CoordinateWriter {
           CellCoordinates.getPartId(layout.countCells()), new CellBoxes(codes).encode());
     }
     long totalCount = Reductions.sumValue(exchange, unknownCount);
+    long visitedCount = Reductions.sumValue(exchange, cells.values().stream().mapToLong(Cell::ownedCount).sum());
     if (table != null && totalCount > 0) {
       notes.add(
-          "%d of %d vertices have no coordinates".formatted(totalCount, layout.vertexCount()));
+          "%d of %d vertices %shave no coordinates".formatted(totalCount, visitedCount, visitedCount < layout.vertexCount() ? "in the changed cells " : ""));
     }
   }
 

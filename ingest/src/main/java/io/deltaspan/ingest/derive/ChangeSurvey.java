@@ -23,6 +23,11 @@ import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import io.deltaspan.ingest.input.ValueTable;
+import io.deltaspan.tables.rows.WeightColumn;
+import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.format.snapshot.CellAttributes;
 
 /**
  * The size of a small derivation, from a bounded number of reads before it is admitted. Only its
@@ -32,20 +37,24 @@ import java.util.stream.LongStream;
  * @param cellCount the estimated number of all cells that it changes
  * @param shardCount the directory shards that it reads
  * @param addedRowCount the added edges and the other new vertices
+ * @param payloadBytes the memory in which attributes and text ids are written
  */
-public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, int addedRowCount) {
+public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, int addedRowCount, long payloadBytes) {
   /** For a change that fails before it reads a cell. */
-  public static final ChangeSurvey NONE = new ChangeSurvey(new int[0], 0, 0, 0);
+  public static final ChangeSurvey NONE = new ChangeSurvey(new int[0], 0, 0, 0, 0);
 
   /** The most edge shards, and the most vertices, that are looked up. */
   private static final int MAX_SAMPLE_COUNT = 12;
+
+  /** A derivation from a base with so few edges is small even if it reads every cell. */
+  private static final int MAX_SMALL_BASE_EDGE_COUNT = 1 << 20;
 
   /** The cells of some sampled keys, and an estimate of the further cells of all keys. */
   private record Sample(int[] cells, long furtherCellCount) {}
 
   /**
    * Parses the files of {@code request} on a single worker. Returns nothing if the derivation reads
-   * every cell.
+   * every cell of a large base.
    *
    * @param base assigns no cell to the worker
    */
@@ -60,16 +69,32 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
         (_, producer) ->
             producer.accept(
                 columns -> Arrays.stream(columns[ChangeRouter.EDGE_ID]).forEach(namedIds));
-    List<ChangeTable> tables =
-        new ChangeReader(
-                new TableReader(worker, context, memory, request), base, router, new ArrayList<>())
-            .readTables();
+    TableReader reader = new TableReader(worker, context, memory, request);
+    ChangeReader changes = new ChangeReader(reader, base, router, new ArrayList<>());
+    List<ChangeTable> tables = changes.readTables();
+    List<ValueTable> attributeUpdates = changes.readAttributeUpdates(tables);
+    attributeUpdates.stream().flatMap(ValueTable::streamKeys).flatMapToLong(Arrays::stream).forEach(namedIds);
+    ValueTable coordinates = ValueTable.readVertices(reader, base.textIds() == null ? null : base.textIds().seed(), new ArrayList<>());
+    int addedRowCount =
+        tables.stream()
+            .filter(table -> table.change == Change.ADD_EDGES)
+            .mapToInt(table -> Math.toIntExact(table.rowCount + table.skippedEndpoints.size()))
+            .sum();
+    boolean writesAttributes = addedRowCount > 0 || !attributeUpdates.isEmpty();
     if (!FormatSelector.create(base, request, tables).keepsFormat()
-        || tables.stream().anyMatch(table -> table.mayHaveOtherSpellings)) {
-      return Optional.empty();
+        || tables.stream().anyMatch(table -> table.mayHaveOtherSpellings)
+        || (coordinates != null && !base.columns().hasCoordinates())
+        || makesAttributeDouble(base, attributeUpdates)) {
+      return base.layout().edgeCount() > MAX_SMALL_BASE_EDGE_COUNT
+          ? Optional.empty()
+          : Optional.of(new ChangeSurvey(new int[0], base.layout().countCells(), 0, addedRowCount, estimatePayloadBytes(base, tables, writesAttributes, 0)));
     }
     long[] vertexIds =
-        tables.stream().flatMapToLong(ChangeSurvey::streamVertexIds).distinct().toArray();
+        LongStream.concat(
+                tables.stream().flatMapToLong(ChangeSurvey::streamVertexIds),
+                Stream.ofNullable(coordinates).flatMap(ValueTable::streamKeys).flatMapToLong(Arrays::stream))
+            .distinct()
+            .toArray();
     EdgeDirectory directory = base.openEdgeDirectory();
     long[] edgeIds = namedIds.build().sorted().toArray();
     List<int[]> ranges = new ArrayList<>();
@@ -101,10 +126,28 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
             cells,
             (int) Math.min(base.layout().countCells(), cellCount),
             ranges.size() + Math.min(vertexIds.length, base.layout().directoryShardCount()),
-            tables.stream()
-                .filter(table -> table.change == Change.ADD_EDGES)
-                .mapToInt(table -> Math.toIntExact(table.rowCount + table.skippedEndpoints.size()))
-                .sum()));
+            addedRowCount, estimatePayloadBytes(base, tables, writesAttributes, cells.length == 0 ? 0 : cells[0])));
+  }
+
+  private static boolean makesAttributeDouble(BaseSnapshot base, List<ValueTable> updates) {
+    return base.columns().attributes().stream()
+        .filter(attribute -> !attribute.format().float64())
+        .flatMap(attribute -> updates.stream().flatMap(table -> table.streamMaxMantissas(attribute.name())))
+        .anyMatch(maxMantissas -> maxMantissas[WeightColumn.INEXACT] != WeightColumn.ABSENT);
+  }
+
+  /** Expects that the names of the largest cell are as long as the first ones of {@code sampledCell}. */
+  private static long estimatePayloadBytes(BaseSnapshot base, List<ChangeTable> tables, boolean writesAttributes, int sampledCell) {
+    long rowCount = Arrays.stream(base.layout().cellEdgeCounts()).max().orElse(0);
+    long nameBytes = 0;
+    for (ChangeTable table : tables) {
+      if (table.change == Change.ADD_EDGES && base.textIds() != null) {
+        nameBytes = table.rowCount * (table.bytesPerAddedEdge - ChangeReader.BYTES_PER_ADDED_EDGE)
+            + (VertexNames.WRITING_COPY_COUNT + 2) * rowCount * VertexNames.estimateMeanLength(base.parts(), base.textIds().firstPart() + sampledCell);
+      }
+      rowCount += table.change == Change.ADD_EDGES ? table.rowCount : 0;
+    }
+    return Math.max(nameBytes, writesAttributes ? CellAttributes.WRITING_BYTES_PER_VALUE * rowCount * base.columns().attributes().size() : 0);
   }
 
   private static LongStream streamVertexIds(ChangeTable table) {

@@ -106,7 +106,7 @@ final class EdgeRouter {
         .filter(vertex -> vertex.cell() == Endpoint.NONE)
         .forEach(
             vertex -> unplacedEdges.add(new AddedEdge(-1, EdgeBatch.NO_ARC, 0, 0, vertex, vertex)));
-    ChangeReader.requireCapacity(
+    ChangeReader.requireCapacity(additions,
         "added edges at new vertices",
         Reductions.sumValue(exchange, unplacedEdges.size()),
         memory.budgetBytes());
@@ -115,7 +115,7 @@ final class EdgeRouter {
     gathered.stream()
         .filter(edge -> edge.weight() != EdgeBatch.NO_ARC)
         .forEach(edge -> edges.add(edge.mapEndpoints(placer::locateEndpoint)));
-    requireNodeCapacity(edges, memory, nodeIdOfRank);
+    requireNodeCapacity(additions, edges, memory, nodeIdOfRank);
     sendVertices(
         Stream.concat(placer.listVertices().stream(), Arrays.stream(promotedIds).mapToObj(locator)),
         CellEditor::addVertex);
@@ -139,7 +139,7 @@ final class EdgeRouter {
    * Collective: throws {@code INSUFFICIENT_CAPACITY} if the cells of one node would receive more of
    * all workers' {@code edges} than its budget allows. A cut edge counts half in each cell.
    */
-  private void requireNodeCapacity(List<AddedEdge> edges, LoadMemory memory, int[] nodeIdOfRank) {
+  private void requireNodeCapacity(ChangeTable additions, List<AddedEdge> edges, LoadMemory memory, int[] nodeIdOfRank) {
     long[] ownCounts = new long[nodeIdOfRank.length];
     for (AddedEdge edge : edges) {
       int[] cells = edge.listCells(base.layout().countCells());
@@ -153,7 +153,7 @@ final class EdgeRouter {
         .collect(Collectors.groupingBy(rank -> nodeIdOfRank[rank]))
         .forEach(
             (nodeId, ranks) ->
-                ChangeReader.requireCapacity(
+                ChangeReader.requireCapacity(additions,
                     "added edges in the cells of node " + nodeId,
                     ranks.stream().mapToLong(rank -> halfEdgeCounts[rank]).sum() / 2,
                     ranks.stream().mapToLong(rank -> memory.budgets()[rank]).sum()));

@@ -40,6 +40,12 @@ public final class ChangeReader {
   /** An added edge is an object with its endpoints, while it is routed and while it is stored. */
   public static final int BYTES_PER_ADDED_EDGE = 400;
 
+  /** The text ids of a row that {@link #BYTES_PER_ADDED_EDGE} includes. */
+  private static final int INCLUDED_NAME_BYTES = 64;
+
+  /** A text id is in its parser's table, at the edge's two cells, and in their parts. */
+  private static final int ADDED_NAME_COPY_COUNT = 6;
+
   /** While it is looked up, a declared id is in up to two lists, which have spare capacity. */
   private static final int BYTES_PER_DECLARED_VERTEX = 64;
 
@@ -314,14 +320,17 @@ public final class ChangeReader {
   }
 
   private void collectEdges(LoadRequest request, ParsedInput input, ChangeTable table) {
+    long nameBytes = Reductions.sumValue(worker.getExchange(), input.getOwnChunks().values().stream().mapToLong(parsed -> parsed.getEndpoints().getNameBytes()).sum());
+    table.bytesPerAddedEdge += ADDED_NAME_COPY_COUNT * Math.max(0, nameBytes / table.rowCount - INCLUDED_NAME_BYTES);
     requireCapacity(
+        table,
         "added edges",
         table.rowCount,
         memory.budgetBytes() * worker.getExchange().getWorkerCount());
     boolean directed = input.resolveDirected(request.directed());
     IdType idType = IdType.parse(request.idType());
     new IdTypeSelector(worker, input, idType, notes)
-        .convertLikeBase(base, Boolean.TRUE.equals(request.normalizeIds()), memory.store(), table);
+        .convertLikeBase(base, Boolean.TRUE.equals(request.normalizeIds()), memory, table);
 
     addDeclaredVertices(input, table);
     table.attributes =
@@ -369,7 +378,7 @@ public final class ChangeReader {
             .selectRange(base.textIds() != null, () -> base.hasVertex(0), notes);
     String subject = "or more new vertices that a problem or size line declares";
     long budgetBytes = memory.budgetBytes() * exchange.getWorkerCount();
-    requireCapacity(subject, range.vertexCount() - base.layout().vertexCount(), budgetBytes);
+    requireCapacity(table, subject, range.vertexCount() - base.layout().vertexCount(), budgetBytes);
     long batchLength = Math.max(1, memory.budgetBytes() / BYTES_PER_DECLARED_VERTEX);
     long newCount = 0;
     for (long offset = 0; offset < range.vertexCount(); offset += batchLength) {
@@ -378,18 +387,18 @@ public final class ChangeReader {
               range.firstId() + offset, Math.min(batchLength, range.vertexCount() - offset));
       LongArrayList newIds = base.listAbsentVertices(exchange, batch);
       newCount += Reductions.sumValue(exchange, newIds.size());
-      requireCapacity(subject, newCount, budgetBytes);
+      requireCapacity(table, subject, newCount, budgetBytes);
       table.skippedEndpoints.addAll(newIds);
     }
   }
 
-  /** Throws {@code INSUFFICIENT_CAPACITY} if so many added edges exceed {@code budgetBytes}. */
-  public static void requireCapacity(String subject, long edgeCount, long budgetBytes) {
-    if (edgeCount > budgetBytes / BYTES_PER_ADDED_EDGE) {
+  /** Throws {@code INSUFFICIENT_CAPACITY} if so many edges of {@code table} exceed {@code budgetBytes}. */
+  public static void requireCapacity(ChangeTable table, String subject, long edgeCount, long budgetBytes) {
+    if (edgeCount > budgetBytes / table.bytesPerAddedEdge) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
           "the derivation has %d %s, and the memory allows %d; add them in several derivations, or load the changed edge list"
-              .formatted(edgeCount, subject, budgetBytes / BYTES_PER_ADDED_EDGE));
+              .formatted(edgeCount, subject, budgetBytes / table.bytesPerAddedEdge));
     }
   }
 }

@@ -69,6 +69,9 @@ public final class ChangeTable {
   /** The attributes of the added edges, if the base has any. */
   public @Nullable ValueTable attributes;
 
+  /** The memory that an added edge takes, with its text ids. */
+  public long bytesPerAddedEdge = ChangeReader.BYTES_PER_ADDED_EDGE;
+
   /** The largest id of any worker's added rows, with or without an arc. */
   public long maxEdgeId = -1;
 

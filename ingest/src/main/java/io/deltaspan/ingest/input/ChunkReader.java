@@ -9,6 +9,7 @@ import io.deltaspan.tables.text.ChunkParser;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import io.deltaspan.tables.parquet.SliceSizer;
 
 /** Reads and parses one worker's chunks, whatever their format. */
 final class ChunkReader implements AutoCloseable {
@@ -41,6 +42,14 @@ final class ChunkReader implements AutoCloseable {
   int getDeclaredRowCount(Chunk chunk) {
     List<ParquetReader.Slice> slices = plan.getInspection(chunk.fileIndex()).slices();
     return slices.isEmpty() ? 0 : slices.get(chunk.indexInFile()).rowCount();
+  }
+
+  /** Returns the memory that parsing a Parquet slice needs; 0 for text, whose chunks are small. */
+  long estimateSliceBytes(Chunk chunk) {
+    FileInspector.Inspection inspection = plan.getInspection(chunk.fileIndex());
+    return inspection.slices().isEmpty()
+        ? 0
+        : openParquet(chunk.fileIndex()).estimateSliceBytes(inspection.slices().get(chunk.indexInFile()), new SliceSizer(inspection.layout(), options.attributes()));
   }
 
   /** Parses {@code chunk}, with {@code prefix}, the remainder of the chunk before it, in front. */

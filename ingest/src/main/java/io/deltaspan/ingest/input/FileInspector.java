@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import io.deltaspan.tables.parquet.SliceSizer;
 
 /**
  * One worker's part in finding out what each file is. The workers take the files in turn. A file
@@ -68,13 +69,15 @@ final class FileInspector implements AutoCloseable {
   private final Exchange exchange;
   private final SpillDirectory directory;
   private final FileReaders readers;
+  private final long maxSliceBytes;
   private final SpillStore store;
   private final Map<BlockId, SpillBuffer> ownBlocks = new HashMap<>();
   private final Map<BlockId, ByteBuffer> partialBlocks = new HashMap<>();
   private SchemaResolver detector;
 
   FileInspector(
-      Worker worker, SpillDirectory directory, FileReaders readers, SchemaResolver detector) {
+      Worker worker, SpillDirectory directory, FileReaders readers, SchemaResolver detector, long maxSliceBytes) {
+ this.maxSliceBytes = maxSliceBytes;
     this.readers = readers;
     this.worker = worker;
     this.directory = directory;
@@ -231,10 +234,11 @@ final class FileInspector implements AutoCloseable {
     byte[] head = file.readRange(0, SchemaResolver.HEAD_SIZE_BYTES);
     if (ParquetReader.isParquet(head)) {
       try (ParquetReader reader = new ParquetReader(file)) {
+        FileLayout layout = reader.detectLayout(detector.columns());
         return new Inspection(
             fileIndex,
-            reader.detectLayout(detector.columns()),
-            reader.listSlices(ParquetReader.MAX_SLICE_ROW_COUNT),
+            layout,
+            reader.listSlices(new SliceSizer(layout, detector.columns().getValues().attributes()), maxSliceBytes),
             null,
             false);
       }

@@ -3,7 +3,7 @@ package io.deltaspan.ingest.input;
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 import static io.deltaspan.tables.values.InvalidRowException.quoteText;
 
-import io.deltaspan.common.SpillStore;
+import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Collectives.Proposal;
@@ -40,7 +40,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
    *
    * @param normalize whether to merge the spellings of an id first
    */
-  @Nullable NameDictionary convertIds(boolean normalize, SpillStore store) {
+  @Nullable NameDictionary convertIds(boolean normalize, LoadMemory memory) {
     List<EndpointColumns> chunks = prepareChunks(normalize);
     Optional<Located> text =
         option == IdType.AUTO ? locateFirst(EndpointColumns::findText) : Optional.empty();
@@ -54,7 +54,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
           text.get().describe()
               + " is not an integer of 64 bits in plain digits, so all vertex ids are text");
     }
-    NameDictionary names = collectNames(chunks, store);
+    NameDictionary names = collectNames(chunks, memory);
     names.assignKeys(chunks);
     return names;
   }
@@ -64,7 +64,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
    *
    * @param table receives the text ids of this worker's rows
    */
-  void convertLikeBase(BaseSnapshot base, boolean normalize, SpillStore store, ChangeTable table) {
+  void convertLikeBase(BaseSnapshot base, boolean normalize, LoadMemory memory, ChangeTable table) {
     Long2ObjectMap<String> nameOfKey = table.vertexNames;
     TextIds textIds = base.textIds();
     List<EndpointColumns> chunks = prepareChunks(normalize);
@@ -78,7 +78,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
       convertToIntegers(chunks);
       return;
     }
-    NameDictionary names = collectNames(chunks, store);
+    NameDictionary names = collectNames(chunks, memory);
     table.mayHaveOtherSpellings = !names.isNormalized() || !textIds.normalized();
     for (EndpointColumns chunk : chunks) {
       chunk.forEachName(
@@ -224,11 +224,11 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
     return escaped.equals(id) ? "" : " = " + quoteText(escaped);
   }
 
-  private NameDictionary collectNames(List<EndpointColumns> chunks, SpillStore store) {
+  private NameDictionary collectNames(List<EndpointColumns> chunks, LoadMemory memory) {
     // Among text ids, a line such as #12,#13,5 may be a row, and must not vanish.
     input.refuseFirstLine((_, parsed) -> parsed.getFirstCommentedRow(), Lines.COMMENTED_ROW_CAUSE);
     checkMissingValues();
-    NameDictionary names = NameDictionary.collectNames(worker, store, chunks);
+    NameDictionary names = NameDictionary.collectNames(worker, memory, chunks);
     names.findRespelledId().ifPresent(this::reportSpellings);
     return names;
   }

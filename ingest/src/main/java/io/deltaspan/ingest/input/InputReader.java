@@ -107,7 +107,7 @@ public final class InputReader {
     }
     NameDictionary names =
         new IdTypeSelector(worker, input, IdType.parse(request.idType()), notes)
-            .convertIds(Boolean.TRUE.equals(request.normalizeIds()), memory.store());
+            .convertIds(Boolean.TRUE.equals(request.normalizeIds()), memory);
 
     if (reader.hasSkippedRow() && wholeRequest.hasChange(Change.SET_VERTICES)) {
       // The option may be meant for the vertices, which are read after the edges' checkpoint.

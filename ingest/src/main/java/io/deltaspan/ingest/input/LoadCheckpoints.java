@@ -138,7 +138,7 @@ public final class LoadCheckpoints {
             ? null
             : NameDictionary.restoreNames(
                 exchange,
-                memory.store(),
+                memory,
                 seed,
                 streamParts(worker, parts, stored.edgePartCount(), stored.namePartCount(), NAMES)
                     .iterator());

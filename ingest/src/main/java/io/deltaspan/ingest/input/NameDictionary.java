@@ -31,6 +31,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.Collection;
+import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.runtime.DeferredFailures;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 
 /**
  * One worker's partition of the text ids of a load.
@@ -51,7 +56,17 @@ public final class NameDictionary {
   private static final int BATCH_LENGTH = 256;
   private static final int ABSENT = -1;
 
+  /** The buffer of the names doubles, and is copied when it does. */
+  private static final int GROWTH_FACTOR = 3;
+
+  /** The limit of that buffer, so that it can still double. */
+  private static final long MAX_OWN_NAME_BYTES = 2_000_000_000;
+
+  /** The names that a worker fetches for its cells at once take this share of its budget. */
+  private static final int BUDGET_PER_FETCHED_BYTE = 8;
+
   private final Exchange exchange;
+  private final LoadMemory memory;
   private final SpillStore store;
   private final int seed;
   private final Long2IntOpenHashMap offsetOfKey = new Long2IntOpenHashMap();
@@ -66,10 +81,17 @@ public final class NameDictionary {
   private final SpillBuffer storedNames;
 
   private final SortedMap<Integer, SpillBuffer> keysOfCell = new TreeMap<>();
+  private final Map<Integer, Integer> keyCountOfCell = new HashMap<>();
   private boolean hasCollision;
 
-  private NameDictionary(Exchange exchange, SpillStore store, int seed) {
-    this.store = store;
+  /** The received bytes that were dropped, after {@link #names} had filled the budget. */
+  private long droppedBytes;
+
+  private long meanNameBytes;
+
+  private NameDictionary(Exchange exchange, LoadMemory memory, int seed) {
+    this.memory = memory;
+    store = memory.store();
     storedNames = store.createBuffer();
     this.exchange = exchange;
     this.seed = seed;
@@ -78,11 +100,11 @@ public final class NameDictionary {
 
   /** Partitions the ids in {@code chunks}, which it converts to names. A collective call. */
   static NameDictionary collectNames(
-      Worker worker, SpillStore store, List<EndpointColumns> chunks) {
+      Worker worker, LoadMemory memory, List<EndpointColumns> chunks) {
     Exchange exchange = worker.getExchange();
     chunks.forEach(EndpointColumns::convertToNames);
     for (int seed = 0; seed < MAX_SEED_COUNT; seed++) {
-      NameDictionary dictionary = new NameDictionary(exchange, store, seed);
+      NameDictionary dictionary = new NameDictionary(exchange, memory, seed);
       exchange.exchangeRecords(
           outbox -> {
             for (int index = 0; index < chunks.size(); index++) {
@@ -91,8 +113,10 @@ public final class NameDictionary {
               dictionary.sendNames(chunks.get(index), outbox);
             }
           },
-          (_, records) -> dictionary.addNames(records.getBytes(records.getRemaining())));
+          (_, records) -> dictionary.receiveNames(records.getBytes(records.getRemaining())));
+      DeferredFailures.runOnAll(exchange, () -> dictionary.reserveNames(dictionary.names.getSize() + dictionary.droppedBytes));
       if (!Reductions.matchAny(exchange, dictionary.hasCollision)) {
+        dictionary.measureNames(dictionary.names.getSize(), dictionary.offsetOfKey.size());
         return dictionary;
       }
     }
@@ -102,8 +126,9 @@ public final class NameDictionary {
 
   /** Collective: partitions the names that {@link #splitNames} returned on any workers. */
   static NameDictionary restoreNames(
-      Exchange exchange, SpillStore store, int seed, Iterator<ByteReader> frames) {
-    NameDictionary dictionary = new NameDictionary(exchange, store, seed);
+      Exchange exchange, LoadMemory memory, int seed, Iterator<ByteReader> frames) {
+    NameDictionary dictionary = new NameDictionary(exchange, memory, seed);
+    long[] sentCount = {0};
     exchange.exchangeRecords(
         outbox ->
             frames.forEachRemaining(
@@ -112,13 +137,45 @@ public final class NameDictionary {
                     byte[] name = frame.getByteArray();
                     long key = TextIds.computeKey(seed, name, 0, name.length);
                     outbox.beginRecord(dictionary.getOwner(key)).putByteArray(name);
+ sentCount[0]++;
                   }
                 }),
         (_, records) -> {
           byte[] frame = records.getBytes(records.getRemaining());
           dictionary.storedNames.appendBytes(frame, 0, frame.length);
         });
+    dictionary.measureNames(dictionary.storedNames.getSize(), sentCount[0]);
     return dictionary;
+  }
+
+  private void receiveNames(byte[] frame) {
+    if (names.getSize() > Math.min(MAX_OWN_NAME_BYTES, memory.budgets()[memory.rank()] / GROWTH_FACTOR)) {
+      droppedBytes += frame.length;
+      return;
+    }
+    memory.limitStore((long) GROWTH_FACTOR * (names.getSize() + frame.length));
+    addNames(frame);
+  }
+
+  /** {@code sizeBytes} may count a dropped name more than once. */
+  private void reserveNames(long sizeBytes) {
+    if (droppedBytes > 0) {
+      throw new DeltaspanException(ErrorCode.INSUFFICIENT_CAPACITY,
+          "the text ids need up to %d MiB for one of the %d worker threads, but it can use %d MiB for them; shorten the ids, add nodes or raise the memory per node"
+              .formatted(Math.ceilDiv(GROWTH_FACTOR * sizeBytes, 1 << 20), exchange.getWorkerCount(), Math.min(GROWTH_FACTOR * MAX_OWN_NAME_BYTES, memory.budgets()[memory.rank()]) >> 20));
+    }
+    memory.limitStore(GROWTH_FACTOR * sizeBytes);
+  }
+
+  /** Collective. */
+  private void measureNames(long ownBytes, long ownCount) {
+    long[] sums = exchange.allReduce(new long[] {ownBytes, ownCount}, Exchange.Reducer.SUM);
+    meanNameBytes = Math.ceilDiv(sums[0], Math.max(1, sums[1]));
+  }
+
+  /** Returns the mean size of all workers' names. */
+  long getMeanNameBytes() {
+    return meanNameBytes;
   }
 
   public int getSeed() {
@@ -201,12 +258,45 @@ public final class NameDictionary {
   /** Notes a cell that this worker writes. */
   public void addCell(CellTopology cell) {
     keysOfCell.put(cell.layout().cellIndex(), store.storeLongs(cell.vertexIds()));
+ keyCountOfCell.put(cell.layout().cellIndex(), cell.vertexIds().length);
   }
 
   /** Writes the names of cell {@code c} as part {@code firstPart + c}. A collective call. */
   public TextIds writeNames(Worker worker, int firstPart) {
-    Map<Integer, ByteReader> repliesOfOwner = fetchNames();
-    keysOfCell.forEach(
+    List<SortedMap<Integer, SpillBuffer>> rounds = divideCells();
+    memory.reserveBytes(2L * storedNames.getSize(), "storing the text ids", "shorten the ids, add nodes");
+    long fetchedBytes = meanNameBytes * keyCountOfCell.values().stream().mapToLong(count -> count).sum();
+    memory.limitStore(2L * storedNames.getSize() + VertexNames.WRITING_COPY_COUNT * fetchedBytes);
+    names = new ByteWriter(storedNames.getSize() + 1);
+    addNames(storedNames.takeBytes());
+    long roundCount = Reductions.maxValue(exchange, rounds.size());
+    for (int round = 0; round < roundCount; round++) {
+      writeCells(worker, firstPart, round < rounds.size() ? rounds.get(round) : new TreeMap<>());
+    }
+    clearNames();
+    return new TextIds(seed, firstPart, isNormalized);
+  }
+
+  /** Groups the own cells so that the names of a group fit the budget. */
+  private List<SortedMap<Integer, SpillBuffer>> divideCells() {
+    List<SortedMap<Integer, SpillBuffer>> groups = new ArrayList<>();
+    long freeBytes = 0;
+    for (Map.Entry<Integer, SpillBuffer> cell : keysOfCell.entrySet()) {
+      long cellBytes = meanNameBytes * keyCountOfCell.getOrDefault(cell.getKey(), 0);
+      if (groups.isEmpty() || cellBytes > freeBytes) {
+        groups.add(new TreeMap<>());
+        freeBytes = memory.budgetBytes() / BUDGET_PER_FETCHED_BYTE;
+      }
+      groups.getLast().put(cell.getKey(), cell.getValue());
+      freeBytes -= cellBytes;
+    }
+    return groups;
+  }
+
+  /** Collective: writes the names of {@code cells}, whose values are their keys. */
+  private void writeCells(Worker worker, int firstPart, SortedMap<Integer, SpillBuffer> cells) {
+    Map<Integer, ByteReader> repliesOfOwner = fetchNames(cells.values());
+    cells.forEach(
         (cellIndex, storedKeys) -> {
           long[] keys = storedKeys.takeLongs();
           ByteWriter bytes = new ByteWriter();
@@ -219,7 +309,6 @@ public final class NameDictionary {
           worker.writePart(
               firstPart + cellIndex, new VertexNames(bytes.toByteArray(), offsets).encode());
         });
-    return new TextIds(seed, firstPart, isNormalized);
   }
 
   private void clearNames() {
@@ -301,13 +390,12 @@ public final class NameDictionary {
     return low >= 0 ? offset + 1 + low : offset + 2 + ((low & 0x7f) | bytes[offset + 1] << 7);
   }
 
-  /** Returns, by owner, the names of {@link #keysOfCell} in the order of cells and keys. */
-  private Map<Integer, ByteReader> fetchNames() {
-    addNames(storedNames.takeBytes());
+  /** Returns, by owner, the names of {@code keysOfCells} in their order. Collective. */
+  private Map<Integer, ByteReader> fetchNames(Collection<SpillBuffer> keysOfCells) {
     Map<Integer, LongArrayList> requestsOfRank = new HashMap<>();
     exchange.exchangeRecords(
         outbox -> {
-          for (SpillBuffer keys : keysOfCell.values()) {
+          for (SpillBuffer keys : keysOfCells) {
             for (long key : keys.readLongs()) {
               outbox.beginRecord(getOwner(key)).putLong(key);
             }
@@ -334,7 +422,6 @@ public final class NameDictionary {
           byte[] frame = records.getBytes(records.getRemaining());
           replies.computeIfAbsent(owner, _ -> new ByteWriter()).putBytes(frame, 0, frame.length);
         });
-    clearNames();
     Map<Integer, ByteReader> readers = new Int2ObjectOpenHashMap<>();
     replies.forEach(
         (owner, reply) -> readers.put(owner, new ByteReader(reply.getArray(), 0, reply.getSize())));

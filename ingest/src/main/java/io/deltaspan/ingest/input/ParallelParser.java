@@ -76,14 +76,15 @@ final class ParallelParser {
       rowCount -= previous.getRowCount();
       previous.discardRows();
     }
-    memory.requireParserCapacity(reader.getDeclaredRowCount(chunk), rowCount);
+    memory.requireParserCapacity(rowCount + reader.getDeclaredRowCount(chunk));
+    memory.reserveBytes(reader.estimateSliceBytes(chunk), "reading a row group of " + plan.getFile(chunk.fileIndex()).getName(), "write smaller row groups");
     long startNanos = System.nanoTime();
     ParsedChunk parsed = reader.parseChunk(chunk, prefix);
     parseNanos += System.nanoTime() - startNanos;
     parsed.moveToStore(memory.store());
     parsedChunks.put(chunk, parsed);
     rowCount += parsed.getRowCount();
-    memory.requireParserCapacity(0, rowCount);
+    memory.requireParserCapacity(rowCount);
     worker.reportProgress("parse", (double) parsedChunks.size() / ownChunks.size());
   }
 

@@ -31,6 +31,7 @@ record CellPlan(
    *
    * @param degrees the degree of each vertex of this worker, or 0 for a hub
    * @param hubEdgeCount the number of edges between two hubs in the whole graph
+   * @param maxPayloadEdges the most edges of a cell whose attributes and text ids fit the memory
    */
   static CellPlan planCells(
       Exchange exchange,
@@ -39,7 +40,7 @@ record CellPlan(
       long hubEdgeCount,
       int requestedVertices,
       long cellsPerWorker,
-      long maxCellEdges) {
+      long maxCellEdges, long maxPayloadEdges) {
     long[] loadOfFloor = sumLoadsByFloor(exchange, countByDegree(degrees));
     long degreeSum = loadOfFloor[1];
     long vertexCount = loadOfFloor[0];
@@ -53,6 +54,7 @@ record CellPlan(
         LongStream.of(
                 Math.ceilDiv(hubEdgeCount, maxVertices * MAX_LOAD_FLOOR / 2),
                 Math.ceilDiv(hubCount, maxVertices),
+                automatic ? Math.ceilDiv(hubEdgeCount, maxPayloadEdges) : 1,
                 Math.clamp(hubEdgeCount / MIN_AUTOMATIC_EDGES, 1, parallelCount))
             .max()
             .orElseThrow();
@@ -66,6 +68,10 @@ record CellPlan(
                 / (2L * Math.clamp(maxCellEdges, MIN_AUTOMATIC_EDGES / 4, MIN_AUTOMATIC_EDGES)));
     long cellCount =
         Math.max(Math.max(requiredCount, hubCellCount), Math.min(usefulCount, parallelCount));
+    if (automatic) {
+      // An edge to a hub has one end in degreeSum, and any other edge has two.
+      cellCount = Math.max(cellCount, Math.ceilDiv(degreeSum, maxPayloadEdges));
+    }
     if (automatic && cellCount > 1) {
       cellCount =
           cellCount <= workerCount ? cellCount : Math.ceilDiv(cellCount, workerCount) * workerCount;
@@ -77,7 +83,7 @@ record CellPlan(
       maxLoad =
           Math.clamp(
               divideLoad(loadOfFloor[floor], cellCount),
-              MIN_AUTOMATIC_VERTICES,
+              Math.min(MIN_AUTOMATIC_VERTICES, maxPayloadEdges),
               maxVertices * floor);
     }
     return new CellPlan(

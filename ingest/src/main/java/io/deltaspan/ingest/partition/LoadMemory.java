@@ -17,8 +17,9 @@ import java.util.stream.IntStream;
  * in which loads complete (journal/load-memory.md).
  *
  * @param budgets the memory budget of each rank
+ * @param payloadBytesPerEdge the memory in which an edge's attributes or text ids are written
  */
-public record LoadMemory(int rank, long[] budgets, SpillStore store) {
+public record LoadMemory(int rank, long[] budgets, SpillStore store, long payloadBytesPerEdge) {
   /** The weight of the largest share, where shares differ. */
   private static final int MAX_SHARE_WEIGHT = 64;
 
@@ -36,8 +37,8 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
   /** A denser graph needs no less per edge, since sorting the arcs is then the peak. */
   private static final int MAX_EDGES_PER_VERTEX = 4;
 
-  /** A parser holds a row of a Parquet slice in four columns, and one of them packed. */
-  private static final int BYTES_PER_PARSED_ROW = 40;
+  /** A cell's payload takes a fifth of this in its part, which must fit one message. */
+  private static final long MAX_CELL_PAYLOAD_BYTES = 512 << 20;
 
   /** A request and its answer take about 40 bytes, and a tenth of the budget at most. */
   private static final int BUDGET_PER_REQUEST = 400;
@@ -72,11 +73,22 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
   private static final int BUDGET_PER_BORDER_ARC = 360;
 
   private static final int MIN_CELLS_PER_WORKER = 3;
+  private static final int MIN_PAYLOAD_EDGES = 1 << 12;
 
   private static final int MIN_GATHERED_ARCS = 100_000;
 
   /** One worker needs about 0.5 s for such a graph, while the others wait. */
   private static final int MAX_GATHERED_ARCS = 1_000_000;
+
+  /** Creates the memory of a graph without attributes or text ids. */
+  public LoadMemory(int rank, long[] budgets, SpillStore store) {
+    this(rank, budgets, store, 0);
+  }
+
+  /** Returns this memory for cells whose edges need {@code bytesPerEdge} for their payload. */
+  public LoadMemory withPayload(long bytesPerEdge) {
+    return new LoadMemory(rank, budgets, store, bytesPerEdge);
+  }
 
   /** Collective. Until the graph's size is known, {@code store} gets half of the budget. */
   public static LoadMemory collectBudgets(Worker worker, SpillStore store) {
@@ -147,13 +159,35 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
         .allMatch(other -> slotBytes * shares.getWeight(other) <= budgets[other]);
   }
 
+  /** Returns the memory for the parsed rows of a Parquet slice, beside the store's half. */
+  public long getMaxSliceBytes() {
+    return budgetBytes() / 3;
+  }
+
   /**
-   * Throws {@code INSUFFICIENT_CAPACITY} if this worker cannot parse {@code nextRowCount} rows at
-   * once, or if its own rows are too many for all workers.
+   * Lowers the store's limit until {@code sizeBytes} of this worker's budget are outside it. Throws
+   * {@code INSUFFICIENT_CAPACITY} if the budget is smaller.
+   *
+   * @param purpose the subject of that error
+   * @param remedy an alternative to more memory
    */
-  public void requireParserCapacity(int nextRowCount, long parsedRowCount) {
-    long edgeCount = parsedRowCount + nextRowCount;
-    requireCapacity((long) BYTES_PER_PARSED_ROW * nextRowCount, budgets[rank], 0, edgeCount);
+  public void reserveBytes(long sizeBytes, String purpose, String remedy) {
+    if (sizeBytes > budgets[rank]) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "%s needs at least %d MiB for one of the %d worker threads, but it has %d MiB; %s, or raise the memory per node"
+              .formatted(purpose, Math.ceilDiv(sizeBytes, 1 << 20), budgets.length, budgets[rank] >> 20, remedy));
+    }
+    limitStore(sizeBytes);
+  }
+
+  /** Lowers the store's limit until {@code otherBytes} of this worker's budget are outside it. */
+  public void limitStore(long otherBytes) {
+    store.setHeapLimit(Math.min(store.getHeapLimit(), budgets[rank] - otherBytes));
+  }
+
+  /** Throws {@code INSUFFICIENT_CAPACITY} if this worker's own rows are too many for all workers. */
+  public void requireParserCapacity(long edgeCount) {
     requireCapacity(
         estimateBytes(0, edgeCount) / budgets.length,
         Arrays.stream(budgets).sum() / budgets.length,
@@ -202,7 +236,14 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
   }
 
   long getMaxCellEdges() {
-    return budgetBytes() / BUDGET_PER_CELL_EDGE;
+    return Math.min(budgetBytes() / BUDGET_PER_CELL_EDGE, getMaxPayloadEdges());
+  }
+
+  /** Returns the most edges of a cell at which their payload takes half of the budget. */
+  long getMaxPayloadEdges() {
+    return payloadBytesPerEdge == 0
+        ? Integer.MAX_VALUE
+        : Math.max(MIN_PAYLOAD_EDGES, Math.min(budgetBytes() / 2, MAX_CELL_PAYLOAD_BYTES) / payloadBytesPerEdge);
   }
 
   /** Returns the most edges at one vertex that leave room for others in its cell. */
@@ -212,7 +253,7 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
 
   /** Returns into how many cells one of {@code load} is divided if nearly all its edges are cut. */
   int countPiecesOfCutCell(long load) {
-    return Math.toIntExact(Math.ceilDiv(BUDGET_PER_CELL_EDGE * load, budgetBytes()));
+    return Math.toIntExact(Math.max(Math.ceilDiv(BUDGET_PER_CELL_EDGE * load, budgetBytes()), Math.ceilDiv(load, getMaxPayloadEdges())));
   }
 
   /** Returns this worker's cut arcs from which the borders are not refined. */

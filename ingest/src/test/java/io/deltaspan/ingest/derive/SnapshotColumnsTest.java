@@ -107,6 +107,41 @@ class SnapshotColumnsTest {
     }
   }
 
+  /** The vertices are interior ones, boundary ones and a hub. */
+  @Test
+  void surveysAndReadsOnlyTheCellsOfASmallChangeOfValues() {
+    StoredSnapshot base =
+        StoredSnapshot.loadFiles(
+            directory,
+            List.of(
+                StoredSnapshot.writeFile(directory, "edges.csv", drawEdges(0, 1800, true, 600, false)),
+                StoredSnapshot.writeFile(directory, "vertices.csv", drawVertices(600, 1)).withChange(Change.SET_VERTICES)),
+            20,
+            20,
+            OPTIONS);
+    int cellCount = base.layout().countCells();
+    ChangeSurvey attributes = base.surveyText(Change.UPDATE_ATTRIBUTES, "edge_id,toll\n700,2\n").orElseThrow();
+    assertThat(attributes.sampledCells()).hasSizeBetween(1, 2);
+    assertThat(attributes.payloadBytes()).isPositive();
+    int localChangeCount = 0;
+    StoredSnapshot snapshot = base;
+    for (CellRows cell : base.readCells()) {
+      long[] ids = cell.topology().vertexIds();
+      int ownedCount = cell.topology().layout().ownedCount();
+      for (long vertexId : ownedCount == 0 ? new long[0] : new long[] {ids[0], ids[ownedCount - 1]}) {
+        String text = "id,lon,lat\n" + vertexId + ",1.5,2.5\n";
+        assertThat(base.surveyText(Change.SET_VERTICES, text).orElseThrow().sampledCells()).containsExactly(cell.topology().layout().cellIndex());
+        var _ = base.parts().takeReadBytes();
+        var _ = base.deriveText(Map.of(Change.SET_VERTICES, text), Map.of(), 1 << 22);
+        localChangeCount += base.parts().takeReadBytes().size() < cellCount ? 1 : 0;
+        pointOfVertex.put("" + vertexId, List.of(1.5, 2.5));
+        snapshot = snapshot.deriveText(Map.of(Change.SET_VERTICES, text), Map.of(), 1 << 22);
+      }
+    }
+    assertColumns(snapshot);
+    assertThat(localChangeCount).isGreaterThan(cellCount);
+  }
+
   private String drawEdges(
       long firstId, long endId, boolean hasIds, int vertexCount, boolean hasDoubles) {
     StringBuilder text =

@@ -100,13 +100,17 @@ record StoredSnapshot(
       int cellSize,
       int hubDegree,
       Map<String, Object> options) {
+    return loadFiles(directory, files, new PartitionOptions(hubDegree, cellSize), options, 1 << 30);
+  }
+
+  static StoredSnapshot loadFiles(Path directory, List<LoadRequest.InputFile> files, PartitionOptions partitionOptions, Map<String, Object> options, long budgetBytes) {
     LoadRequest request = createRequest(files, options);
     LoadRequestValidator.validateRequest(request, new ImportDirectories(List.of(directory)));
     MemoryArtifact parts = new MemoryArtifact();
     return runWorkers(
         directory,
         parts,
-        1 << 30,
+        budgetBytes,
         (worker, memory) -> {
           LoadedEdges edges =
               InputReader.readEdges(
@@ -118,7 +122,7 @@ record StoredSnapshot(
           SnapshotLayout layout =
               new SnapshotBuilder(
                       worker,
-                      memory,
+                      memory.withPayload(edges.estimatePayloadBytesPerEdge()),
                       edges.chunks(),
                       edges.skippedRows(),
                       edges.declaredVertices(),
@@ -128,7 +132,7 @@ record StoredSnapshot(
                       names == null
                           ? columns::addCell
                           : ((Consumer<CellTopology>) names::addCell).andThen(columns::addCell))
-                  .partitionAndWrite(new PartitionOptions(hubDegree, cellSize), _ -> {});
+                  .partitionAndWrite(partitionOptions, _ -> {});
           TextIds textIds =
               names == null
                   ? null

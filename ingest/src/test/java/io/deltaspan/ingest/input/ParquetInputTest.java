@@ -27,6 +27,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Collections;
+import io.deltaspan.tables.schema.AttributeColumns;
+import io.deltaspan.tables.parquet.SliceSizer;
+import io.deltaspan.tables.parquet.ParquetRowWriter;
+import io.deltaspan.tables.parquet.ParquetColumn;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ParquetInputTest extends LoadFixture {
@@ -97,6 +102,31 @@ class ParquetInputTest extends LoadFixture {
     assertThat(readSlices("bad-null", maxRowCount))
         .anyMatch(value -> value.startsWith("weight is null"))
         .endsWith("source is null");
+  }
+
+  @Test
+  void sizesSlicesByTheirAttributesAndTextIds() {
+    assertThat(countSlices(0, 0)).isEqualTo(1);
+    assertThat(countSlices(0, 32)).isBetween(4, 8);
+    assertThat(countSlices(200, 0)).isBetween(8, 10);
+  }
+
+  /** Returns the number of slices of 1 MB in a row group of 10,000 rows. */
+  private int countSlices(int prefixLength, int attributeCount) {
+    ParquetRowWriter rows =
+        new ParquetRowWriter(List.of(ParquetColumn.forIds("source", true, false), ParquetColumn.forIds("target", true, false), ParquetColumn.forIds("weight", false, false)));
+    for (int row = 0; row < 10_000; row++) {
+      byte[] name = ("x".repeat(prefixLength) + row).getBytes(StandardCharsets.UTF_8);
+      rows.addVertexName(row, name, 0, name.length);
+      rows.addVertexName(row, name, 0, name.length);
+      rows.addId(1);
+      rows.endRow();
+    }
+    try (ParquetReader reader = new ParquetReader(new UploadedFile("a", upload("a", rows.finishFile()).chunks(), this::readUpload))) {
+      FileLayout layout = reader.detectLayout(new ColumnResolver(null, ValueOptions.DEFAULT));
+      AttributeColumns attributes = new AttributeColumns(Collections.nCopies(attributeCount, "weight"), false);
+      return reader.listSlices(new SliceSizer(layout, attributes), 1_000_000).size();
+    }
   }
 
   /** Returns the weights of each slice, or its error. */

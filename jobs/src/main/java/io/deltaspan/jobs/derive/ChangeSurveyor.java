@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.deltaspan.common.MemoryPool;
 
 /** Makes the {@link ChangeSurvey} of a small derivation on the node that receives it. */
 final class ChangeSurveyor {
@@ -78,7 +79,8 @@ final class ChangeSurveyor {
     if (!acquirePermit()) {
       return Optional.empty();
     }
-    try (SpillStore store = inputs.spillDirectory().openStore()) {
+    try (MemoryPool.Reservation _ = inputs.memory().reserveBytes(BUDGET_BYTES, TIMEOUT);
+ SpillStore store = inputs.spillDirectory().openStore()) {
       return ChangeSurvey.surveyChange(
           worker, LoadMemory.collectBudgets(worker, store), base, request, context);
     } catch (RuntimeException failure) {

@@ -100,9 +100,6 @@ public final class DeriveJob extends LoadJob {
     ChangeSurvey survey =
         layered == null
                 || inputBytes > ChangeSurveyor.MAX_INPUT_BYTES
-                || !request.files().stream()
-                    .map(LoadRequest.InputFile::change)
-                    .allMatch(Change.OF_EDGES::contains)
             ? null
             : surveyChange(services, layered, request);
     long addedBytes =

@@ -105,7 +105,7 @@ public final class ResumableLoad {
             input.fingerprint(),
             new SnapshotBuilder(
                 worker,
-                memory,
+                memory.withPayload(edges.estimatePayloadBytesPerEdge()),
                 edges.chunks(),
                 edges.skippedRows(),
                 edges.declaredVertices(),

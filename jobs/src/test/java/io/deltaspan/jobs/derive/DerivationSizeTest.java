@@ -37,7 +37,7 @@ class DerivationSizeTest {
 
   @Test
   void reservesTheSameForTwoCellsOfAnyGraph() {
-    ChangeSurvey survey = new ChangeSurvey(new int[] {3, 4}, 2, 1, 0);
+    ChangeSurvey survey = new ChangeSurvey(new int[] {3, 4}, 2, 1, 0, 0);
     for (int cellCount : new int[] {16, 8192}) {
       SnapshotLayout layout = createLayout(cellCount);
       ResourceEstimate estimate =

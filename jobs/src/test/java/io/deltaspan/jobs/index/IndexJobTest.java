@@ -23,8 +23,22 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 
 class IndexJobTest {
+  @Test
+  void refusesACellThatOutgrowsItsAdmissionAndEveryNode() {
+    int[] counts = {1 << 20, 1 << 20};
+    SnapshotLayout layout = new SnapshotLayout(false, WeightFormat.INTEGER, 2 << 20, 2 << 20, 0, 0, 0, 1, counts, counts);
+    long cellBytes = IndexJob.estimateResources(layout).workerBytes();
+    IndexJob.requireCellCapacity(layout, cellBytes, 64 << 20);
+    IndexJob.requireCellCapacity(layout, 1 << 20, cellBytes);
+    assertThatThrownBy(() -> IndexJob.requireCellCapacity(layout, 1 << 20, 64 << 20))
+        .hasMessageContaining("for one cell, and the largest node has 64 MiB");
+  }
+
   /** After the first read of the snapshot, its build job-1 is deleted and job-2 is submitted. */
   @Test
   void reindexesWhileAnEarlierBuildIsDeleted(@TempDir Path directory) {

@@ -45,6 +45,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import java.util.function.ToIntFunction;
 
 /** Reads one Parquet file, a row group at a time, and only the columns that have a role. */
 public final class ParquetReader implements AutoCloseable {
@@ -59,7 +60,14 @@ public final class ParquetReader implements AutoCloseable {
   /** For so few first rows, only their pages are read, and not the whole column chunk. */
   private static final int MAX_HEAD_ROW_COUNT = 100;
 
-  /** Bounds a worker's memory. The rows before a slice are decoded again, so slices are large. */
+  private static final int MIN_SLICE_ROW_COUNT = 1 << 10;
+
+  /** The library decodes a batch of text at once, and its own batches are sized for numbers. */
+  private static final int LONG_TEXT_BYTES = 32;
+
+  private static final int LONG_TEXT_BATCH_LENGTH = 1 << 11;
+
+  /** The rows before a slice are decoded again, so slices are large. */
   public static final int MAX_SLICE_ROW_COUNT = 1 << 22;
 
   /**
@@ -188,6 +196,21 @@ public final class ParquetReader implements AutoCloseable {
    * Cuts the row groups into slices of at most {@code maxRowCount} rows, in the order of the rows.
    */
   public List<Slice> listSlices(int maxRowCount) {
+    return cutGroups(_ -> maxRowCount);
+  }
+
+  /** Like {@link #listSlices(int)}, for slices whose parsed rows take about {@code maxBytes}. */
+  public List<Slice> listSlices(SliceSizer sizer, long maxBytes) {
+    return cutGroups(group -> Math.clamp(maxBytes / sizer.estimateRowBytes(group), MIN_SLICE_ROW_COUNT, MAX_SLICE_ROW_COUNT));
+  }
+
+  /** Returns the memory that {@link #readSlice} needs. */
+  public long estimateSliceBytes(Slice slice, SliceSizer sizer) {
+    RowGroup group = reader.getFileMetaData().rowGroups().get(slice.groupIndex());
+    return slice.rowCount() * sizer.estimateRowBytes(group) + sizer.estimatePageBytes(group);
+  }
+
+  private List<Slice> cutGroups(ToIntFunction<RowGroup> maxRowCount) {
     return translateFailures(
         () ->
             IntStream.range(0, reader.getFileMetaData().rowGroups().size())
@@ -341,10 +364,16 @@ public final class ParquetReader implements AutoCloseable {
         () -> {
           InputFile pages = wrapChunk(getSchema(columnIndex), getChunk(slice, columnIndex), slice);
           try (ParquetFileReader chunk = ParquetFileReader.open(pages, context);
-              ColumnReader values = chunk.buildColumnReader(0).build()) {
+              ColumnReader values = openValues(chunk, getChunk(slice, columnIndex).metaData())) {
             return action.apply(values);
           }
         });
+  }
+
+  private static ColumnReader openValues(ParquetFileReader chunk, ColumnMetaData column) throws IOException {
+    return SliceSizer.measureTextBytes(column) > LONG_TEXT_BYTES * column.numValues()
+        ? chunk.buildColumnReader(0).batchSize(LONG_TEXT_BATCH_LENGTH).build()
+        : chunk.buildColumnReader(0).build();
   }
 
   private InputFile wrapChunk(ColumnSchema schema, ColumnChunk column, Slice slice)
@@ -377,7 +406,7 @@ public final class ParquetReader implements AutoCloseable {
         : ParquetChunkFile.wrapPages(schema, chunk.codec(), valueCount, pages);
   }
 
-  private Stream<Slice> cutGroup(int index, int maxRowCount) {
+  private Stream<Slice> cutGroup(int index, ToIntFunction<RowGroup> maxRowCount) {
     RowGroup group = reader.getFileMetaData().rowGroups().get(index);
     if (group.numRows() == 0) {
       return Stream.empty();
@@ -394,7 +423,7 @@ public final class ParquetReader implements AutoCloseable {
       throw new InvalidRowException("a row group has more than " + MAX_GROUP_ROW_COUNT + " rows");
     }
     int groupRows = (int) group.numRows();
-    int sliceRows = Math.ceilDiv(groupRows, Math.ceilDiv(groupRows, maxRowCount));
+    int sliceRows = Math.ceilDiv(groupRows, Math.ceilDiv(groupRows, maxRowCount.applyAsInt(group)));
     int sliceCount = Math.ceilDiv(groupRows, sliceRows);
     long sliceBytes = sizeBytes / sliceCount;
     return IntStream.range(0, sliceCount)

@@ -140,7 +140,12 @@ public final class EndpointColumns {
   }
 
   private boolean hasNames() {
-    return (stored == null ? names.getSize() : stored.names().getSize()) > 0;
+    return getNameBytes() > 0;
+  }
+
+  /** Returns the size of the ids that are names. */
+  public int getNameBytes() {
+    return stored == null ? names.getSize() : stored.names().getSize();
   }
 
   public long encodeId(long id, ColumnRole role) {
