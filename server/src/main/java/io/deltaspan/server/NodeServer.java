@@ -197,7 +197,8 @@ public final class NodeServer implements AutoCloseable {
                 config.memoryBytes()),
             ImportDirectories.fromStores(locations.importStores())
                 .excludePaths(nodeFiles::isPrivate),
-            new SpillDirectory(directory), memory);
+            new SpillDirectory(directory),
+            memory);
     resources.push(timer::shutdownNow);
     CredentialsScrubber credentialsScrubber =
         new CredentialsScrubber(config.credentialsFile(), credentials);

@@ -3,11 +3,11 @@ package io.deltaspan.format.snapshot;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
+import io.deltaspan.format.PartSource;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.Arrays;
-import io.deltaspan.format.PartSource;
 
 /**
  * The text ids of one cell in UTF-8, by local index, mirrors and ghosts included.
@@ -37,7 +37,9 @@ public record VertexNames(byte[] bytes, int[] offsets) {
 
   /** Returns the mean length of the first names in the part {@code partId}, from one short read. */
   public static long estimateMeanLength(PartSource parts, int partId) {
-    ByteReader input = FormatVersion.openPart(parts.readRange(partId, 0, HEAD_BYTES), "vertex names", FORMAT_VERSION);
+    ByteReader input =
+        FormatVersion.openPart(
+            parts.readRange(partId, 0, HEAD_BYTES), "vertex names", FORMAT_VERSION);
     long[] lengths = new long[Math.min(input.getVarInt(), SAMPLE_LENGTH)];
     input.getPackedBlocks(lengths, 0, lengths.length);
     return Math.ceilDiv(Arrays.stream(lengths).sum(), Math.max(1, lengths.length));

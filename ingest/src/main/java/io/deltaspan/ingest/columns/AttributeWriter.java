@@ -1,5 +1,7 @@
 package io.deltaspan.ingest.columns;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
@@ -31,8 +33,6 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 
 /** Writes the {@link CellAttributes} of a load, or those that a derivation changes. */
 public final class AttributeWriter {
@@ -143,16 +143,32 @@ public final class AttributeWriter {
 
   /** Makes room for the values of the largest own cell, which derivations may have enlarged. */
   private void reserveCellMemory(SnapshotLayout layout, List<EdgeAttribute> attributes) {
-    long rowCount = edgeIdsOfCell.keySet().stream().mapToLong(cell -> layout.cellEdgeCounts()[cell]).max().orElse(0);
-    long partBytes = rowCount * attributes.stream().mapToLong(attribute -> Long.SIZE - Long.numberOfLeadingZeros(attribute.maxValue())).sum() / Byte.SIZE;
-    String purpose = "writing %d attributes of a cell with %d edges".formatted(attributes.size(), rowCount);
+    long rowCount =
+        edgeIdsOfCell.keySet().stream()
+            .mapToLong(cell -> layout.cellEdgeCounts()[cell])
+            .max()
+            .orElse(0);
+    long partBytes =
+        rowCount
+            * attributes.stream()
+                .mapToLong(attribute -> Long.SIZE - Long.numberOfLeadingZeros(attribute.maxValue()))
+                .sum()
+            / Byte.SIZE;
+    String purpose =
+        "writing %d attributes of a cell with %d edges".formatted(attributes.size(), rowCount);
     if (partBytes > MAX_PART_BYTES) {
-      throw new DeltaspanException(ErrorCode.INSUFFICIENT_CAPACITY,
-          "%s takes up to %d MiB, and a cell may have %d MiB; load the changed edge list, which divides the cells again".formatted(purpose, partBytes >> 20, MAX_PART_BYTES >> 20));
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "%s takes up to %d MiB, and a cell may have %d MiB; load the changed edge list, which divides the cells again"
+              .formatted(purpose, partBytes >> 20, MAX_PART_BYTES >> 20));
     }
     long valueCount = rowCount * attributes.size();
-    memory.reserveBytes((base == null ? 1 : 2) * Long.BYTES * valueCount + partBytes, purpose, base == null ? "use fewer attributes" : "load the changed edge list");
-    memory.limitStore(Math.max(CellAttributes.WRITING_BYTES_PER_VALUE * valueCount, memory.budgetBytes() / 4));
+    memory.reserveBytes(
+        (base == null ? 1 : 2) * Long.BYTES * valueCount + partBytes,
+        purpose,
+        base == null ? "use fewer attributes" : "load the changed edge list");
+    memory.limitStore(
+        Math.max(CellAttributes.WRITING_BYTES_PER_VALUE * valueCount, memory.budgetBytes() / 4));
   }
 
   /** Collective: chooses fixed point if no path through all vertices overflows it. */

@@ -4,6 +4,7 @@ import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellBoxes;
 import io.deltaspan.format.snapshot.CellCoordinates;
+import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.SnapshotReader;
@@ -16,16 +17,15 @@ import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.values.InvalidRowException;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import java.util.IntSummaryStatistics;
-import java.util.stream.Collectors;
-import io.deltaspan.format.snapshot.CellLayout;
 
 /**
  * Writes the {@link CellCoordinates} and {@link CellBoxes} of a load, or those that a derivation
@@ -137,8 +137,7 @@ public final class CoordinateWriter {
       return;
     }
     worker.reportProgress("writing coordinates", 0.98);
-    for (int cell :
-        base == null || table == null ? new int[0] : listAffectedCells(base, table)) {
+    for (int cell : base == null || table == null ? new int[0] : listAffectedCells(base, table)) {
       exchange.checkAborted();
       cells.computeIfAbsent(
           cell,
@@ -166,16 +165,28 @@ public final class CoordinateWriter {
     writeCells(join, layout, notes);
   }
 
-  /** Collective: returns the own cells that may have a vertex of {@code table}, also as a ghost or a mirror. */
+  /**
+   * Collective: returns the own cells that may have a vertex of {@code table}, also as a ghost or a
+   * mirror.
+   */
   private int[] listAffectedCells(BaseSnapshot base, ValueTable table) {
     int[] ownCells = base.listCells(exchange.getRank());
-    if (baseValues == null || table.getRowCount() > base.layout().vertexCount() / VERTICES_PER_LOOKUP) {
+    if (baseValues == null
+        || table.getRowCount() > base.layout().vertexCount() / VERTICES_PER_LOOKUP) {
       return ownCells;
     }
     long[] flags = new long[base.layout().countCells()];
     Map<Integer, IntSummaryStatistics> indexesOfCell =
-        table.streamKeys().flatMapToLong(Arrays::stream).map(base::findAddress).filter(address -> address != VertexAddress.ABSENT).boxed()
-            .collect(Collectors.groupingBy(VertexAddress::getCellIndex, Collectors.summarizingInt(VertexAddress::getLocalIndex)));
+        table
+            .streamKeys()
+            .flatMapToLong(Arrays::stream)
+            .map(base::findAddress)
+            .filter(address -> address != VertexAddress.ABSENT)
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    VertexAddress::getCellIndex,
+                    Collectors.summarizingInt(VertexAddress::getLocalIndex)));
     indexesOfCell.forEach(
         (cell, indexes) -> {
           exchange.checkAborted();
@@ -184,7 +195,8 @@ public final class CoordinateWriter {
           if (indexes.getMax() >= owner.firstHub()) {
             Arrays.fill(flags, 1);
           } else if (indexes.getMin() < owner.boundaryCount()) {
-            Arrays.stream(owner.ghostAddresses()).forEach(address -> flags[VertexAddress.getCellIndex(address)] = 1);
+            Arrays.stream(owner.ghostAddresses())
+                .forEach(address -> flags[VertexAddress.getCellIndex(address)] = 1);
           }
         });
     long[] allFlags = exchange.allReduce(flags, Exchange.Reducer.MAX);
@@ -229,10 +241,15 @@ public final class CoordinateWriter {
           CellCoordinates.getPartId(layout.countCells()), new CellBoxes(codes).encode());
     }
     long totalCount = Reductions.sumValue(exchange, unknownCount);
-    long visitedCount = Reductions.sumValue(exchange, cells.values().stream().mapToLong(Cell::ownedCount).sum());
+    long visitedCount =
+        Reductions.sumValue(exchange, cells.values().stream().mapToLong(Cell::ownedCount).sum());
     if (table != null && totalCount > 0) {
       notes.add(
-          "%d of %d vertices %shave no coordinates".formatted(totalCount, visitedCount, visitedCount < layout.vertexCount() ? "in the changed cells " : ""));
+          "%d of %d vertices %shave no coordinates"
+              .formatted(
+                  totalCount,
+                  visitedCount,
+                  visitedCount < layout.vertexCount() ? "in the changed cells " : ""));
     }
   }
 

@@ -2,17 +2,21 @@ package io.deltaspan.ingest.derive;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.format.snapshot.CellAttributes;
 import io.deltaspan.format.snapshot.EdgeDirectory;
 import io.deltaspan.format.snapshot.EdgeEntries;
 import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ChangeReader;
 import io.deltaspan.ingest.input.ChangeTable;
 import io.deltaspan.ingest.input.InputReader;
 import io.deltaspan.ingest.input.TableReader;
+import io.deltaspan.ingest.input.ValueTable;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.ingest.records.RowPartitions;
 import io.deltaspan.runtime.Worker;
+import io.deltaspan.tables.rows.WeightColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,10 +28,6 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import io.deltaspan.ingest.input.ValueTable;
-import io.deltaspan.tables.rows.WeightColumn;
-import io.deltaspan.format.snapshot.VertexNames;
-import io.deltaspan.format.snapshot.CellAttributes;
 
 /**
  * The size of a small derivation, from a bounded number of reads before it is admitted. Only its
@@ -39,7 +39,8 @@ import io.deltaspan.format.snapshot.CellAttributes;
  * @param addedRowCount the added edges and the other new vertices
  * @param payloadBytes the memory in which attributes and text ids are written
  */
-public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, int addedRowCount, long payloadBytes) {
+public record ChangeSurvey(
+    int[] sampledCells, int cellCount, int shardCount, int addedRowCount, long payloadBytes) {
   /** For a change that fails before it reads a cell. */
   public static final ChangeSurvey NONE = new ChangeSurvey(new int[0], 0, 0, 0, 0);
 
@@ -73,8 +74,13 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
     ChangeReader changes = new ChangeReader(reader, base, router, new ArrayList<>());
     List<ChangeTable> tables = changes.readTables();
     List<ValueTable> attributeUpdates = changes.readAttributeUpdates(tables);
-    attributeUpdates.stream().flatMap(ValueTable::streamKeys).flatMapToLong(Arrays::stream).forEach(namedIds);
-    ValueTable coordinates = ValueTable.readVertices(reader, base.textIds() == null ? null : base.textIds().seed(), new ArrayList<>());
+    attributeUpdates.stream()
+        .flatMap(ValueTable::streamKeys)
+        .flatMapToLong(Arrays::stream)
+        .forEach(namedIds);
+    ValueTable coordinates =
+        ValueTable.readVertices(
+            reader, base.textIds() == null ? null : base.textIds().seed(), new ArrayList<>());
     int addedRowCount =
         tables.stream()
             .filter(table -> table.change == Change.ADD_EDGES)
@@ -87,12 +93,20 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
         || makesAttributeDouble(base, attributeUpdates)) {
       return base.layout().edgeCount() > MAX_SMALL_BASE_EDGE_COUNT
           ? Optional.empty()
-          : Optional.of(new ChangeSurvey(new int[0], base.layout().countCells(), 0, addedRowCount, estimatePayloadBytes(base, tables, writesAttributes, 0)));
+          : Optional.of(
+              new ChangeSurvey(
+                  new int[0],
+                  base.layout().countCells(),
+                  0,
+                  addedRowCount,
+                  estimatePayloadBytes(base, tables, writesAttributes, 0)));
     }
     long[] vertexIds =
         LongStream.concat(
                 tables.stream().flatMapToLong(ChangeSurvey::streamVertexIds),
-                Stream.ofNullable(coordinates).flatMap(ValueTable::streamKeys).flatMapToLong(Arrays::stream))
+                Stream.ofNullable(coordinates)
+                    .flatMap(ValueTable::streamKeys)
+                    .flatMapToLong(Arrays::stream))
             .distinct()
             .toArray();
     EdgeDirectory directory = base.openEdgeDirectory();
@@ -126,28 +140,44 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
             cells,
             (int) Math.min(base.layout().countCells(), cellCount),
             ranges.size() + Math.min(vertexIds.length, base.layout().directoryShardCount()),
-            addedRowCount, estimatePayloadBytes(base, tables, writesAttributes, cells.length == 0 ? 0 : cells[0])));
+            addedRowCount,
+            estimatePayloadBytes(
+                base, tables, writesAttributes, cells.length == 0 ? 0 : cells[0])));
   }
 
   private static boolean makesAttributeDouble(BaseSnapshot base, List<ValueTable> updates) {
     return base.columns().attributes().stream()
         .filter(attribute -> !attribute.format().float64())
-        .flatMap(attribute -> updates.stream().flatMap(table -> table.streamMaxMantissas(attribute.name())))
+        .flatMap(
+            attribute ->
+                updates.stream().flatMap(table -> table.streamMaxMantissas(attribute.name())))
         .anyMatch(maxMantissas -> maxMantissas[WeightColumn.INEXACT] != WeightColumn.ABSENT);
   }
 
-  /** Expects that the names of the largest cell are as long as the first ones of {@code sampledCell}. */
-  private static long estimatePayloadBytes(BaseSnapshot base, List<ChangeTable> tables, boolean writesAttributes, int sampledCell) {
+  /**
+   * Expects that the names of the largest cell are as long as the first ones of {@code
+   * sampledCell}.
+   */
+  private static long estimatePayloadBytes(
+      BaseSnapshot base, List<ChangeTable> tables, boolean writesAttributes, int sampledCell) {
     long rowCount = Arrays.stream(base.layout().cellEdgeCounts()).max().orElse(0);
     long nameBytes = 0;
     for (ChangeTable table : tables) {
       if (table.change == Change.ADD_EDGES && base.textIds() != null) {
-        nameBytes = table.rowCount * (table.bytesPerAddedEdge - ChangeReader.BYTES_PER_ADDED_EDGE)
-            + (VertexNames.WRITING_COPY_COUNT + 2) * rowCount * VertexNames.estimateMeanLength(base.parts(), base.textIds().firstPart() + sampledCell);
+        nameBytes =
+            table.rowCount * (table.bytesPerAddedEdge - ChangeReader.BYTES_PER_ADDED_EDGE)
+                + (VertexNames.WRITING_COPY_COUNT + 2)
+                    * rowCount
+                    * VertexNames.estimateMeanLength(
+                        base.parts(), base.textIds().firstPart() + sampledCell);
       }
       rowCount += table.change == Change.ADD_EDGES ? table.rowCount : 0;
     }
-    return Math.max(nameBytes, writesAttributes ? CellAttributes.WRITING_BYTES_PER_VALUE * rowCount * base.columns().attributes().size() : 0);
+    return Math.max(
+        nameBytes,
+        writesAttributes
+            ? CellAttributes.WRITING_BYTES_PER_VALUE * rowCount * base.columns().attributes().size()
+            : 0);
   }
 
   private static LongStream streamVertexIds(ChangeTable table) {

@@ -106,7 +106,8 @@ final class EdgeRouter {
         .filter(vertex -> vertex.cell() == Endpoint.NONE)
         .forEach(
             vertex -> unplacedEdges.add(new AddedEdge(-1, EdgeBatch.NO_ARC, 0, 0, vertex, vertex)));
-    ChangeReader.requireCapacity(additions,
+    ChangeReader.requireCapacity(
+        additions,
         "added edges at new vertices",
         Reductions.sumValue(exchange, unplacedEdges.size()),
         memory.budgetBytes());
@@ -139,7 +140,8 @@ final class EdgeRouter {
    * Collective: throws {@code INSUFFICIENT_CAPACITY} if the cells of one node would receive more of
    * all workers' {@code edges} than its budget allows. A cut edge counts half in each cell.
    */
-  private void requireNodeCapacity(ChangeTable additions, List<AddedEdge> edges, LoadMemory memory, int[] nodeIdOfRank) {
+  private void requireNodeCapacity(
+      ChangeTable additions, List<AddedEdge> edges, LoadMemory memory, int[] nodeIdOfRank) {
     long[] ownCounts = new long[nodeIdOfRank.length];
     for (AddedEdge edge : edges) {
       int[] cells = edge.listCells(base.layout().countCells());
@@ -153,7 +155,8 @@ final class EdgeRouter {
         .collect(Collectors.groupingBy(rank -> nodeIdOfRank[rank]))
         .forEach(
             (nodeId, ranks) ->
-                ChangeReader.requireCapacity(additions,
+                ChangeReader.requireCapacity(
+                    additions,
                     "added edges in the cells of node " + nodeId,
                     ranks.stream().mapToLong(rank -> halfEdgeCounts[rank]).sum() / 2,
                     ranks.stream().mapToLong(rank -> memory.budgets()[rank]).sum()));

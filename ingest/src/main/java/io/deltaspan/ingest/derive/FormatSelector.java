@@ -39,8 +39,10 @@ record FormatSelector(SnapshotLayout layout, List<ChangeTable> tables, boolean i
   /** Returns whether the tables alone show that the base's format holds their weights. */
   boolean keepsFormat() {
     WeightFormat old = layout.weightFormat();
-    // The reader of a table has checked its integers, but the headroom of decimals depends on all edges.
-    if (old.float64() || ((old.decimalCount() == 0 || isRounded) && streamFormats().allMatch(old::equals))) {
+    // The reader of a table has checked its integers, but the headroom of decimals depends on all
+    // edges.
+    if (old.float64()
+        || ((old.decimalCount() == 0 || isRounded) && streamFormats().allMatch(old::equals))) {
       return true;
     }
     // The base's weights either have headroom too, or none is needed.

@@ -320,8 +320,14 @@ public final class ChangeReader {
   }
 
   private void collectEdges(LoadRequest request, ParsedInput input, ChangeTable table) {
-    long nameBytes = Reductions.sumValue(worker.getExchange(), input.getOwnChunks().values().stream().mapToLong(parsed -> parsed.getEndpoints().getNameBytes()).sum());
-    table.bytesPerAddedEdge += ADDED_NAME_COPY_COUNT * Math.max(0, nameBytes / table.rowCount - INCLUDED_NAME_BYTES);
+    long nameBytes =
+        Reductions.sumValue(
+            worker.getExchange(),
+            input.getOwnChunks().values().stream()
+                .mapToLong(parsed -> parsed.getEndpoints().getNameBytes())
+                .sum());
+    table.bytesPerAddedEdge +=
+        ADDED_NAME_COPY_COUNT * Math.max(0, nameBytes / table.rowCount - INCLUDED_NAME_BYTES);
     requireCapacity(
         table,
         "added edges",
@@ -392,8 +398,12 @@ public final class ChangeReader {
     }
   }
 
-  /** Throws {@code INSUFFICIENT_CAPACITY} if so many edges of {@code table} exceed {@code budgetBytes}. */
-  public static void requireCapacity(ChangeTable table, String subject, long edgeCount, long budgetBytes) {
+  /**
+   * Throws {@code INSUFFICIENT_CAPACITY} if so many edges of {@code table} exceed {@code
+   * budgetBytes}.
+   */
+  public static void requireCapacity(
+      ChangeTable table, String subject, long edgeCount, long budgetBytes) {
     if (edgeCount > budgetBytes / table.bytesPerAddedEdge) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,

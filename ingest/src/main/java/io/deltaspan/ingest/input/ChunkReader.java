@@ -2,6 +2,7 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.tables.parquet.ParquetReader;
+import io.deltaspan.tables.parquet.SliceSizer;
 import io.deltaspan.tables.rows.ParsedChunk;
 import io.deltaspan.tables.schema.FileLayout;
 import io.deltaspan.tables.schema.ValueOptions;
@@ -9,7 +10,6 @@ import io.deltaspan.tables.text.ChunkParser;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.deltaspan.tables.parquet.SliceSizer;
 
 /** Reads and parses one worker's chunks, whatever their format. */
 final class ChunkReader implements AutoCloseable {
@@ -49,7 +49,10 @@ final class ChunkReader implements AutoCloseable {
     FileInspector.Inspection inspection = plan.getInspection(chunk.fileIndex());
     return inspection.slices().isEmpty()
         ? 0
-        : openParquet(chunk.fileIndex()).estimateSliceBytes(inspection.slices().get(chunk.indexInFile()), new SliceSizer(inspection.layout(), options.attributes()));
+        : openParquet(chunk.fileIndex())
+            .estimateSliceBytes(
+                inspection.slices().get(chunk.indexInFile()),
+                new SliceSizer(inspection.layout(), options.attributes()));
   }
 
   /** Parses {@code chunk}, with {@code prefix}, the remainder of the chunk before it, in front. */

@@ -15,6 +15,7 @@ import io.deltaspan.tables.FileContent;
 import io.deltaspan.tables.compression.TextDecoder;
 import io.deltaspan.tables.parquet.ParquetReader;
 import io.deltaspan.tables.parquet.ParquetReader.Slice;
+import io.deltaspan.tables.parquet.SliceSizer;
 import io.deltaspan.tables.schema.FileLayout;
 import io.deltaspan.tables.schema.SchemaResolver;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -30,7 +31,6 @@ import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import io.deltaspan.tables.parquet.SliceSizer;
 
 /**
  * One worker's part in finding out what each file is. The workers take the files in turn. A file
@@ -76,8 +76,12 @@ final class FileInspector implements AutoCloseable {
   private SchemaResolver detector;
 
   FileInspector(
-      Worker worker, SpillDirectory directory, FileReaders readers, SchemaResolver detector, long maxSliceBytes) {
- this.maxSliceBytes = maxSliceBytes;
+      Worker worker,
+      SpillDirectory directory,
+      FileReaders readers,
+      SchemaResolver detector,
+      long maxSliceBytes) {
+    this.maxSliceBytes = maxSliceBytes;
     this.readers = readers;
     this.worker = worker;
     this.directory = directory;
@@ -238,7 +242,8 @@ final class FileInspector implements AutoCloseable {
         return new Inspection(
             fileIndex,
             layout,
-            reader.listSlices(new SliceSizer(layout, detector.columns().getValues().attributes()), maxSliceBytes),
+            reader.listSlices(
+                new SliceSizer(layout, detector.columns().getValues().attributes()), maxSliceBytes),
             null,
             false);
       }

@@ -3,8 +3,8 @@ package io.deltaspan.ingest.input;
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 import static io.deltaspan.tables.values.InvalidRowException.quoteText;
 
-import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Collectives.Proposal;
 import io.deltaspan.runtime.Worker;

@@ -1,15 +1,15 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.CellAttributes;
+import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.ingest.partition.EdgeChunk;
+import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.tables.schema.ColumnRole;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.deltaspan.format.snapshot.CellAttributes;
-import io.deltaspan.format.snapshot.VertexNames;
-import io.deltaspan.ingest.partition.LoadMemory;
 
 /**
  * One worker's share of the input. The format, the direction and the notes are equal on all
@@ -34,10 +34,14 @@ public record LoadedEdges(
     Map<ColumnRole, String> columnNames,
     @Nullable InputSchema schema,
     @Nullable ValueTable attributes) {
-  /** Returns the {@link LoadMemory#payloadBytesPerEdge}. Attributes and names are written in turn. */
+  /**
+   * Returns the {@link LoadMemory#payloadBytesPerEdge}. Attributes and names are written in turn.
+   */
   public long estimatePayloadBytesPerEdge() {
     return Math.max(
-        attributes == null ? 0 : (long) CellAttributes.WRITING_BYTES_PER_VALUE * attributes.getNames().size(),
+        attributes == null
+            ? 0
+            : (long) CellAttributes.WRITING_BYTES_PER_VALUE * attributes.getNames().size(),
         names == null ? 0 : VertexNames.WRITING_COPY_COUNT * names.getMeanNameBytes());
   }
 }

@@ -4,13 +4,17 @@ import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Collectives;
+import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
@@ -23,6 +27,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -31,11 +36,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.Collection;
-import io.deltaspan.ingest.partition.LoadMemory;
-import io.deltaspan.runtime.DeferredFailures;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 
 /**
  * One worker's partition of the text ids of a load.
@@ -114,7 +114,9 @@ public final class NameDictionary {
             }
           },
           (_, records) -> dictionary.receiveNames(records.getBytes(records.getRemaining())));
-      DeferredFailures.runOnAll(exchange, () -> dictionary.reserveNames(dictionary.names.getSize() + dictionary.droppedBytes));
+      DeferredFailures.runOnAll(
+          exchange,
+          () -> dictionary.reserveNames(dictionary.names.getSize() + dictionary.droppedBytes));
       if (!Reductions.matchAny(exchange, dictionary.hasCollision)) {
         dictionary.measureNames(dictionary.names.getSize(), dictionary.offsetOfKey.size());
         return dictionary;
@@ -137,7 +139,7 @@ public final class NameDictionary {
                     byte[] name = frame.getByteArray();
                     long key = TextIds.computeKey(seed, name, 0, name.length);
                     outbox.beginRecord(dictionary.getOwner(key)).putByteArray(name);
- sentCount[0]++;
+                    sentCount[0]++;
                   }
                 }),
         (_, records) -> {
@@ -149,7 +151,8 @@ public final class NameDictionary {
   }
 
   private void receiveNames(byte[] frame) {
-    if (names.getSize() > Math.min(MAX_OWN_NAME_BYTES, memory.budgets()[memory.rank()] / GROWTH_FACTOR)) {
+    if (names.getSize()
+        > Math.min(MAX_OWN_NAME_BYTES, memory.budgets()[memory.rank()] / GROWTH_FACTOR)) {
       droppedBytes += frame.length;
       return;
     }
@@ -160,9 +163,14 @@ public final class NameDictionary {
   /** {@code sizeBytes} may count a dropped name more than once. */
   private void reserveNames(long sizeBytes) {
     if (droppedBytes > 0) {
-      throw new DeltaspanException(ErrorCode.INSUFFICIENT_CAPACITY,
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
           "the text ids need up to %d MiB for one of the %d worker threads, but it can use %d MiB for them; shorten the ids, add nodes or raise the memory per node"
-              .formatted(Math.ceilDiv(GROWTH_FACTOR * sizeBytes, 1 << 20), exchange.getWorkerCount(), Math.min(GROWTH_FACTOR * MAX_OWN_NAME_BYTES, memory.budgets()[memory.rank()]) >> 20));
+              .formatted(
+                  Math.ceilDiv(GROWTH_FACTOR * sizeBytes, 1 << 20),
+                  exchange.getWorkerCount(),
+                  Math.min(GROWTH_FACTOR * MAX_OWN_NAME_BYTES, memory.budgets()[memory.rank()])
+                      >> 20));
     }
     memory.limitStore(GROWTH_FACTOR * sizeBytes);
   }
@@ -258,14 +266,16 @@ public final class NameDictionary {
   /** Notes a cell that this worker writes. */
   public void addCell(CellTopology cell) {
     keysOfCell.put(cell.layout().cellIndex(), store.storeLongs(cell.vertexIds()));
- keyCountOfCell.put(cell.layout().cellIndex(), cell.vertexIds().length);
+    keyCountOfCell.put(cell.layout().cellIndex(), cell.vertexIds().length);
   }
 
   /** Writes the names of cell {@code c} as part {@code firstPart + c}. A collective call. */
   public TextIds writeNames(Worker worker, int firstPart) {
     List<SortedMap<Integer, SpillBuffer>> rounds = divideCells();
-    memory.reserveBytes(2L * storedNames.getSize(), "storing the text ids", "shorten the ids, add nodes");
-    long fetchedBytes = meanNameBytes * keyCountOfCell.values().stream().mapToLong(count -> count).sum();
+    memory.reserveBytes(
+        2L * storedNames.getSize(), "storing the text ids", "shorten the ids, add nodes");
+    long fetchedBytes =
+        meanNameBytes * keyCountOfCell.values().stream().mapToLong(count -> count).sum();
     memory.limitStore(2L * storedNames.getSize() + VertexNames.WRITING_COPY_COUNT * fetchedBytes);
     names = new ByteWriter(storedNames.getSize() + 1);
     addNames(storedNames.takeBytes());

@@ -77,7 +77,10 @@ final class ParallelParser {
       previous.discardRows();
     }
     memory.requireParserCapacity(rowCount + reader.getDeclaredRowCount(chunk));
-    memory.reserveBytes(reader.estimateSliceBytes(chunk), "reading a row group of " + plan.getFile(chunk.fileIndex()).getName(), "write smaller row groups");
+    memory.reserveBytes(
+        reader.estimateSliceBytes(chunk),
+        "reading a row group of " + plan.getFile(chunk.fileIndex()).getName(),
+        "write smaller row groups");
     long startNanos = System.nanoTime();
     ParsedChunk parsed = reader.parseChunk(chunk, prefix);
     parseNanos += System.nanoTime() - startNanos;

@@ -94,7 +94,8 @@ public final class TableReader {
             options
                 .skipLines()
                 .createResolver(
-                    resolver, files.size(), Boolean.TRUE.equals(request.ignoreFirstThruNode())), memory.getMaxSliceBytes())) {
+                    resolver, files.size(), Boolean.TRUE.equals(request.ignoreFirstThruNode())),
+            memory.getMaxSliceBytes())) {
       InputPlan plan =
           new InputPlan(
               files, inspector.inspectFiles(files), context.nodeIdOfRank(), memory.budgetBytes());

@@ -40,7 +40,8 @@ record CellPlan(
       long hubEdgeCount,
       int requestedVertices,
       long cellsPerWorker,
-      long maxCellEdges, long maxPayloadEdges) {
+      long maxCellEdges,
+      long maxPayloadEdges) {
     long[] loadOfFloor = sumLoadsByFloor(exchange, countByDegree(degrees));
     long degreeSum = loadOfFloor[1];
     long vertexCount = loadOfFloor[0];

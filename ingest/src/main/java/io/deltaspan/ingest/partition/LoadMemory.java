@@ -176,7 +176,12 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store, long payloa
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
           "%s needs at least %d MiB for one of the %d worker threads, but it has %d MiB; %s, or raise the memory per node"
-              .formatted(purpose, Math.ceilDiv(sizeBytes, 1 << 20), budgets.length, budgets[rank] >> 20, remedy));
+              .formatted(
+                  purpose,
+                  Math.ceilDiv(sizeBytes, 1 << 20),
+                  budgets.length,
+                  budgets[rank] >> 20,
+                  remedy));
     }
     limitStore(sizeBytes);
   }
@@ -186,7 +191,9 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store, long payloa
     store.setHeapLimit(Math.min(store.getHeapLimit(), budgets[rank] - otherBytes));
   }
 
-  /** Throws {@code INSUFFICIENT_CAPACITY} if this worker's own rows are too many for all workers. */
+  /**
+   * Throws {@code INSUFFICIENT_CAPACITY} if this worker's own rows are too many for all workers.
+   */
   public void requireParserCapacity(long edgeCount) {
     requireCapacity(
         estimateBytes(0, edgeCount) / budgets.length,
@@ -243,7 +250,9 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store, long payloa
   long getMaxPayloadEdges() {
     return payloadBytesPerEdge == 0
         ? Integer.MAX_VALUE
-        : Math.max(MIN_PAYLOAD_EDGES, Math.min(budgetBytes() / 2, MAX_CELL_PAYLOAD_BYTES) / payloadBytesPerEdge);
+        : Math.max(
+            MIN_PAYLOAD_EDGES,
+            Math.min(budgetBytes() / 2, MAX_CELL_PAYLOAD_BYTES) / payloadBytesPerEdge);
   }
 
   /** Returns the most edges at one vertex that leave room for others in its cell. */
@@ -253,7 +262,10 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store, long payloa
 
   /** Returns into how many cells one of {@code load} is divided if nearly all its edges are cut. */
   int countPiecesOfCutCell(long load) {
-    return Math.toIntExact(Math.max(Math.ceilDiv(BUDGET_PER_CELL_EDGE * load, budgetBytes()), Math.ceilDiv(load, getMaxPayloadEdges())));
+    return Math.toIntExact(
+        Math.max(
+            Math.ceilDiv(BUDGET_PER_CELL_EDGE * load, budgetBytes()),
+            Math.ceilDiv(load, getMaxPayloadEdges())));
   }
 
   /** Returns this worker's cut arcs from which the borders are not refined. */

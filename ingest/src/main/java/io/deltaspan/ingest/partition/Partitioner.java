@@ -114,7 +114,8 @@ final class Partitioner {
             options.maxCellVertexCount(),
             memory.countCellsPerWorker(
                 (twoWayRows ? 2 : 1) * input.edgeCount(), format.toDistanceLayout().getWordCount()),
-            memory.getMaxCellEdges(), memory.getMaxPayloadEdges());
+            memory.getMaxCellEdges(),
+            memory.getMaxPayloadEdges());
     int[] loads = plan.convertToLoads(degrees);
     Partitioner partitioner = new Partitioner(exchange, plan, memory, input.shares());
     Level level =

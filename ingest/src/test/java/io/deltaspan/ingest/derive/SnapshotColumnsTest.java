@@ -114,13 +114,16 @@ class SnapshotColumnsTest {
         StoredSnapshot.loadFiles(
             directory,
             List.of(
-                StoredSnapshot.writeFile(directory, "edges.csv", drawEdges(0, 1800, true, 600, false)),
-                StoredSnapshot.writeFile(directory, "vertices.csv", drawVertices(600, 1)).withChange(Change.SET_VERTICES)),
+                StoredSnapshot.writeFile(
+                    directory, "edges.csv", drawEdges(0, 1800, true, 600, false)),
+                StoredSnapshot.writeFile(directory, "vertices.csv", drawVertices(600, 1))
+                    .withChange(Change.SET_VERTICES)),
             20,
             20,
             OPTIONS);
     int cellCount = base.layout().countCells();
-    ChangeSurvey attributes = base.surveyText(Change.UPDATE_ATTRIBUTES, "edge_id,toll\n700,2\n").orElseThrow();
+    ChangeSurvey attributes =
+        base.surveyText(Change.UPDATE_ATTRIBUTES, "edge_id,toll\n700,2\n").orElseThrow();
     assertThat(attributes.sampledCells()).hasSizeBetween(1, 2);
     assertThat(attributes.payloadBytes()).isPositive();
     int localChangeCount = 0;
@@ -128,9 +131,11 @@ class SnapshotColumnsTest {
     for (CellRows cell : base.readCells()) {
       long[] ids = cell.topology().vertexIds();
       int ownedCount = cell.topology().layout().ownedCount();
-      for (long vertexId : ownedCount == 0 ? new long[0] : new long[] {ids[0], ids[ownedCount - 1]}) {
+      for (long vertexId :
+          ownedCount == 0 ? new long[0] : new long[] {ids[0], ids[ownedCount - 1]}) {
         String text = "id,lon,lat\n" + vertexId + ",1.5,2.5\n";
-        assertThat(base.surveyText(Change.SET_VERTICES, text).orElseThrow().sampledCells()).containsExactly(cell.topology().layout().cellIndex());
+        assertThat(base.surveyText(Change.SET_VERTICES, text).orElseThrow().sampledCells())
+            .containsExactly(cell.topology().layout().cellIndex());
         var _ = base.parts().takeReadBytes();
         var _ = base.deriveText(Map.of(Change.SET_VERTICES, text), Map.of(), 1 << 22);
         localChangeCount += base.parts().takeReadBytes().size() < cellCount ? 1 : 0;

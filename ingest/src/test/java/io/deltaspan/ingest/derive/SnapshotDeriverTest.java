@@ -356,15 +356,21 @@ class SnapshotDeriverTest {
       int tolerance = stride == 100 ? changedCells.size() / 4 : 0;
       assertThat(survey.cellCount()).isCloseTo(changedCells.size(), within(tolerance));
     }
-    assertThat(base.surveyText(UPDATE_WEIGHTS, "7,0.5\n").orElseThrow().cellCount()).as("more decimals").isEqualTo(base.layout().countCells());
+    assertThat(base.surveyText(UPDATE_WEIGHTS, "7,0.5\n").orElseThrow().cellCount())
+        .as("more decimals")
+        .isEqualTo(base.layout().countCells());
   }
 
   @Test
   void requiresTheHeadroomOfAllEdgesForANewDecimal() {
     String rows = "1,2,0.5\n".repeat(2000);
-    StoredSnapshot base = StoredSnapshot.loadText(directory, "1,2,0.5\n" + rows, 100, 100, Map.of("directed", false));
-    StoredSnapshot expected = StoredSnapshot.loadText(directory, "1,2,900000000000000.5\n" + rows, 100, 100, Map.of("directed", false));
-    assertThat(derive(base, UPDATE_WEIGHTS, "0,900000000000000.5\n").layout().weightFormat()).isEqualTo(expected.layout().weightFormat());
+    StoredSnapshot base =
+        StoredSnapshot.loadText(directory, "1,2,0.5\n" + rows, 100, 100, Map.of("directed", false));
+    StoredSnapshot expected =
+        StoredSnapshot.loadText(
+            directory, "1,2,900000000000000.5\n" + rows, 100, 100, Map.of("directed", false));
+    assertThat(derive(base, UPDATE_WEIGHTS, "0,900000000000000.5\n").layout().weightFormat())
+        .isEqualTo(expected.layout().weightFormat());
   }
 
   @Test

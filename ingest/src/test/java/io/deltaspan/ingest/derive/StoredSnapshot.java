@@ -103,7 +103,12 @@ record StoredSnapshot(
     return loadFiles(directory, files, new PartitionOptions(hubDegree, cellSize), options, 1 << 30);
   }
 
-  static StoredSnapshot loadFiles(Path directory, List<LoadRequest.InputFile> files, PartitionOptions partitionOptions, Map<String, Object> options, long budgetBytes) {
+  static StoredSnapshot loadFiles(
+      Path directory,
+      List<LoadRequest.InputFile> files,
+      PartitionOptions partitionOptions,
+      Map<String, Object> options,
+      long budgetBytes) {
     LoadRequest request = createRequest(files, options);
     LoadRequestValidator.validateRequest(request, new ImportDirectories(List.of(directory)));
     MemoryArtifact parts = new MemoryArtifact();

@@ -8,8 +8,12 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.FileContent;
+import io.deltaspan.tables.parquet.ParquetColumn;
 import io.deltaspan.tables.parquet.ParquetReader;
+import io.deltaspan.tables.parquet.ParquetRowWriter;
+import io.deltaspan.tables.parquet.SliceSizer;
 import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.ColumnResolver;
 import io.deltaspan.tables.schema.FileLayout;
 import io.deltaspan.tables.schema.ValueOptions;
@@ -20,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -27,11 +32,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Collections;
-import io.deltaspan.tables.schema.AttributeColumns;
-import io.deltaspan.tables.parquet.SliceSizer;
-import io.deltaspan.tables.parquet.ParquetRowWriter;
-import io.deltaspan.tables.parquet.ParquetColumn;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ParquetInputTest extends LoadFixture {
@@ -114,7 +114,11 @@ class ParquetInputTest extends LoadFixture {
   /** Returns the number of slices of 1 MB in a row group of 10,000 rows. */
   private int countSlices(int prefixLength, int attributeCount) {
     ParquetRowWriter rows =
-        new ParquetRowWriter(List.of(ParquetColumn.forIds("source", true, false), ParquetColumn.forIds("target", true, false), ParquetColumn.forIds("weight", false, false)));
+        new ParquetRowWriter(
+            List.of(
+                ParquetColumn.forIds("source", true, false),
+                ParquetColumn.forIds("target", true, false),
+                ParquetColumn.forIds("weight", false, false)));
     for (int row = 0; row < 10_000; row++) {
       byte[] name = ("x".repeat(prefixLength) + row).getBytes(StandardCharsets.UTF_8);
       rows.addVertexName(row, name, 0, name.length);
@@ -122,9 +126,12 @@ class ParquetInputTest extends LoadFixture {
       rows.addId(1);
       rows.endRow();
     }
-    try (ParquetReader reader = new ParquetReader(new UploadedFile("a", upload("a", rows.finishFile()).chunks(), this::readUpload))) {
+    try (ParquetReader reader =
+        new ParquetReader(
+            new UploadedFile("a", upload("a", rows.finishFile()).chunks(), this::readUpload))) {
       FileLayout layout = reader.detectLayout(new ColumnResolver(null, ValueOptions.DEFAULT));
-      AttributeColumns attributes = new AttributeColumns(Collections.nCopies(attributeCount, "weight"), false);
+      AttributeColumns attributes =
+          new AttributeColumns(Collections.nCopies(attributeCount, "weight"), false);
       return reader.listSlices(new SliceSizer(layout, attributes), 1_000_000).size();
     }
   }

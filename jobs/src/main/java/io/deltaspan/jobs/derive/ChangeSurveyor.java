@@ -3,6 +3,7 @@ package io.deltaspan.jobs.derive;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.ingest.derive.ChangeSurvey;
@@ -24,7 +25,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.deltaspan.common.MemoryPool;
 
 /** Makes the {@link ChangeSurvey} of a small derivation on the node that receives it. */
 final class ChangeSurveyor {
@@ -80,7 +80,7 @@ final class ChangeSurveyor {
       return Optional.empty();
     }
     try (MemoryPool.Reservation _ = inputs.memory().reserveBytes(BUDGET_BYTES, TIMEOUT);
- SpillStore store = inputs.spillDirectory().openStore()) {
+        SpillStore store = inputs.spillDirectory().openStore()) {
       return ChangeSurvey.surveyChange(
           worker, LoadMemory.collectBudgets(worker, store), base, request, context);
     } catch (RuntimeException failure) {

@@ -38,7 +38,8 @@ record DerivationScope(SnapshotLayout layout, ChangeSurvey survey) {
         workerCount,
         WORKER_OVERHEAD_BYTES
             + BYTES_PER_CELL_ROW * Arrays.stream(layout.cellEdgeCounts()).max().orElse(0)
-            + (long) ChangeReader.BYTES_PER_ADDED_EDGE * survey.addedRowCount() + survey.payloadBytes());
+            + (long) ChangeReader.BYTES_PER_ADDED_EDGE * survey.addedRowCount()
+            + survey.payloadBytes());
   }
 
   /** Returns the rows of each cell, times the probability that it changes. */

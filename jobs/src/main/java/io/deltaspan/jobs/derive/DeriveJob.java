@@ -98,8 +98,7 @@ public final class DeriveJob extends LoadJob {
     }
     CommittedStage layered = findLayeredBase(base);
     ChangeSurvey survey =
-        layered == null
-                || inputBytes > ChangeSurveyor.MAX_INPUT_BYTES
+        layered == null || inputBytes > ChangeSurveyor.MAX_INPUT_BYTES
             ? null
             : surveyChange(services, layered, request);
     long addedBytes =

@@ -27,8 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.deltaspan.control.model.NodeRecord;
 
 /** Builds a snapshot's index: as the follow-up of a load or a derivation, or on request. */
 public final class IndexJob implements JobType<ReindexRequest> {
@@ -174,15 +172,17 @@ public final class IndexJob implements JobType<ReindexRequest> {
   }
 
   /**
-   * Throws {@code INSUFFICIENT_CAPACITY} if the largest cell needs more than both {@code admittedBytes}, which are 0 after a load,
-   * and the {@code nodeBytes} of the largest node. A derivation's build is estimated from its base, whose
-   * exact sums may have fewer words.
+   * Throws {@code INSUFFICIENT_CAPACITY} if the largest cell needs more than both {@code
+   * admittedBytes}, which are 0 after a load, and the {@code nodeBytes} of the largest node. A
+   * derivation's build is estimated from its base, whose exact sums may have fewer words.
    */
   static void requireCellCapacity(SnapshotLayout layout, long admittedBytes, long nodeBytes) {
     // One arc per row is a lower bound, which needs no survey.
-    long cellBytes = estimateResources(layout.withDecodedEdgeCounts(layout.cellEdgeCounts())).workerBytes();
+    long cellBytes =
+        estimateResources(layout.withDecodedEdgeCounts(layout.cellEdgeCounts())).workerBytes();
     if (admittedBytes > 0 && cellBytes > Math.max(admittedBytes, nodeBytes)) {
-      throw new DeltaspanException(ErrorCode.INSUFFICIENT_CAPACITY,
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
           "the index needs about %d MiB of a node's memory for one cell, and the largest node has %d MiB; load the changed edge list, which makes smaller cells, or raise the memory per node"
               .formatted(Math.ceilDiv(cellBytes, 1 << 20), nodeBytes >> 20));
     }

@@ -111,7 +111,10 @@ final class IndexStages {
     if (!CellPreparer.isWorthBuilding(layout)) {
       return planCollective();
     }
-    IndexJob.requireCellCapacity(layout, draft.getJob().request().workerBytes(), draft.listParticipants().stream().mapToLong(NodeRecord::memoryBytes).max().orElseThrow());
+    IndexJob.requireCellCapacity(
+        layout,
+        draft.getJob().request().workerBytes(),
+        draft.listParticipants().stream().mapToLong(NodeRecord::memoryBytes).max().orElseThrow());
     // After the heap was exhausted, the base's groups may be too large for the new weights.
     if (base.isPresent() && draft.getPlan().decodeHalvingCount() == 0) {
       BitSet cells = base.get().findChangedCells(layout.countCells());

@@ -1,12 +1,16 @@
 package io.deltaspan.jobs.load;
 
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.SpillDirectory;
-import io.deltaspan.common.MemoryPool;
 
-/** Where the loads of a node read their files, and where they spill.
+/**
+ * Where the loads of a node read their files, and where they spill.
  *
  * @param memory the node's pool, for work outside a stage
  */
 public record LoadInputs(
-    UploadService uploads, ImportDirectories imports, SpillDirectory spillDirectory, MemoryPool memory) {}
+    UploadService uploads,
+    ImportDirectories imports,
+    SpillDirectory spillDirectory,
+    MemoryPool memory) {}

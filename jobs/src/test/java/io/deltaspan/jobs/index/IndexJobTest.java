@@ -1,6 +1,7 @@
 package io.deltaspan.jobs.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -13,6 +14,8 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.jobs.Caller;
 import io.deltaspan.jobs.SubmissionServices;
 import java.lang.reflect.InvocationHandler;
@@ -23,15 +26,14 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.SnapshotLayout;
 
 class IndexJobTest {
   @Test
   void refusesACellThatOutgrowsItsAdmissionAndEveryNode() {
     int[] counts = {1 << 20, 1 << 20};
-    SnapshotLayout layout = new SnapshotLayout(false, WeightFormat.INTEGER, 2 << 20, 2 << 20, 0, 0, 0, 1, counts, counts);
+    SnapshotLayout layout =
+        new SnapshotLayout(
+            false, WeightFormat.INTEGER, 2 << 20, 2 << 20, 0, 0, 0, 1, counts, counts);
     long cellBytes = IndexJob.estimateResources(layout).workerBytes();
     IndexJob.requireCellCapacity(layout, cellBytes, 64 << 20);
     IndexJob.requireCellCapacity(layout, 1 << 20, cellBytes);

@@ -39,13 +39,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.function.ToIntFunction;
 
 /** Reads one Parquet file, a row group at a time, and only the columns that have a role. */
 public final class ParquetReader implements AutoCloseable {
@@ -201,7 +201,12 @@ public final class ParquetReader implements AutoCloseable {
 
   /** Like {@link #listSlices(int)}, for slices whose parsed rows take about {@code maxBytes}. */
   public List<Slice> listSlices(SliceSizer sizer, long maxBytes) {
-    return cutGroups(group -> Math.clamp(maxBytes / sizer.estimateRowBytes(group), MIN_SLICE_ROW_COUNT, MAX_SLICE_ROW_COUNT));
+    return cutGroups(
+        group ->
+            Math.clamp(
+                maxBytes / sizer.estimateRowBytes(group),
+                MIN_SLICE_ROW_COUNT,
+                MAX_SLICE_ROW_COUNT));
   }
 
   /** Returns the memory that {@link #readSlice} needs. */
@@ -370,7 +375,8 @@ public final class ParquetReader implements AutoCloseable {
         });
   }
 
-  private static ColumnReader openValues(ParquetFileReader chunk, ColumnMetaData column) throws IOException {
+  private static ColumnReader openValues(ParquetFileReader chunk, ColumnMetaData column)
+      throws IOException {
     return SliceSizer.measureTextBytes(column) > LONG_TEXT_BYTES * column.numValues()
         ? chunk.buildColumnReader(0).batchSize(LONG_TEXT_BATCH_LENGTH).build()
         : chunk.buildColumnReader(0).build();

@@ -24,7 +24,8 @@ public record SliceSizer(FileLayout layout, AttributeColumns attributes) {
   long estimateRowBytes(RowGroup group) {
     long nameBytes =
         IntStream.range(0, group.columns().size())
-            .filter(column -> hasRole(column, ColumnRole.SOURCE) || hasRole(column, ColumnRole.TARGET))
+            .filter(
+                column -> hasRole(column, ColumnRole.SOURCE) || hasRole(column, ColumnRole.TARGET))
             .mapToLong(column -> measureTextBytes(group.columns().get(column).metaData()))
             .sum();
     return BYTES_PER_ROW
@@ -34,8 +35,11 @@ public record SliceSizer(FileLayout layout, AttributeColumns attributes) {
 
   /** Every slice reads all pages of one column at a time, and wraps a copy of them. */
   long estimatePageBytes(RowGroup group) {
-    return 2 * IntStream.range(0, group.columns().size())
-            .filter(column -> !hasRole(column, ColumnRole.IGNORED) || layout.isAttribute(column, attributes))
+    return 2
+        * IntStream.range(0, group.columns().size())
+            .filter(
+                column ->
+                    !hasRole(column, ColumnRole.IGNORED) || layout.isAttribute(column, attributes))
             .mapToLong(column -> group.columns().get(column).metaData().totalCompressedSize())
             .max()
             .orElse(0);
@@ -47,7 +51,8 @@ public record SliceSizer(FileLayout layout, AttributeColumns attributes) {
 
   /** A slice holds each entry of a dictionary once, but expands the shared prefixes of deltas. */
   static long measureTextBytes(ColumnMetaData column) {
-    if (column.type() != PhysicalType.BYTE_ARRAY && column.type() != PhysicalType.FIXED_LEN_BYTE_ARRAY) {
+    if (column.type() != PhysicalType.BYTE_ARRAY
+        && column.type() != PhysicalType.FIXED_LEN_BYTE_ARRAY) {
       return 0;
     }
     SizeStatistics sizes = column.sizeStatistics();
