@@ -1,5 +1,6 @@
 package io.deltaspan.query.routes;
 
+import java.util.function.Function;
 import io.deltaspan.engine.route.ArcList;
 import io.deltaspan.engine.route.CellWalker;
 import io.deltaspan.engine.route.RouteCells.Query;
@@ -48,26 +49,19 @@ public final class CellService {
   }
 
   CompletableFuture<long[][]> submitCall(CellCall call) {
-    ResultCatalog.Reference reference = call.header().result();
+    ResultCatalog.Reference baseReference = call.header().base();
     return results.startRead(
-        reference,
-        result -> {
-          StoredCell cell = new StoredCell(result, call.query().cellIndex(), caches);
-          long sizeBytes = estimateTaskBytes(result, cell, call);
-          ResultCatalog.Reference baseReference = call.header().base();
-          if (baseReference == null) {
-            return submitTask(reference, sizeBytes, () -> answerCall(result, cell, call));
-          }
-          return results.startRead(
-              baseReference,
-              base ->
-                  submitTask(
-                      reference,
-                      2 * sizeBytes,
-                      results.guardRead(
-                          baseReference,
-                          () -> new long[][] {cell.findChangedSources(base, call.query())})));
-        });
+        call.header().result(),
+        result ->
+            baseReference == null
+                ? submitTask(result, call, cell -> answerCall(result, cell, call))
+                : results.startRead(
+                    baseReference,
+                    base ->
+                        submitTask(
+                            result,
+                            call,
+                            cell -> results.guardRead(baseReference, () -> new long[][] {cell.findChangedSources(base, call.query())}).get())));
   }
 
   private static long estimateTaskBytes(
@@ -101,8 +95,14 @@ public final class CellService {
   }
 
   private CompletableFuture<long[][]> submitTask(
-      ResultCatalog.Reference reference, long sizeBytes, Supplier<long[][]> task) {
-    return resources.submitRead(resources.routes(), sizeBytes, results.guardRead(reference, task));
+      ResultCatalog.Result result, CellCall call, Function<StoredCell, long[][]> reader) {
+    Function<Runnable, StoredCell> opener =
+        yieldPoint -> new StoredCell(result, call.query().cellIndex(), caches, yieldPoint);
+    long resultCount = call.header().base() == null ? 1 : 2;
+    return resources.submitYieldingRead(
+        resources.routes(),
+        resultCount * estimateTaskBytes(result, opener.apply(() -> {}), call),
+        yieldPoint -> results.guardRead(call.header().result(), () -> reader.apply(opener.apply(yieldPoint))).get());
   }
 
   private static long[][] answerCall(ResultCatalog.Result result, StoredCell cell, CellCall call) {

@@ -47,7 +47,11 @@ final class StoredCell implements CellWalker.Distances {
   private final int cellIndex;
   private final Caches caches;
 
-  StoredCell(ResultCatalog.Result result, int cellIndex, Caches caches) {
+  /** Runs before each batch of sources, of which a call may have many. */
+  private final Runnable yieldPoint;
+
+  StoredCell(ResultCatalog.Result result, int cellIndex, Caches caches, Runnable yieldPoint) {
+ this.yieldPoint = yieldPoint;
     this.result = result;
     this.cellIndex = cellIndex;
     this.caches = caches;
@@ -101,6 +105,7 @@ final class StoredCell implements CellWalker.Distances {
       }
     }
     if (!missing.isEmpty()) {
+ yieldPoint.run();
       IncomingArcs arcs = IncomingArcs.load(result.layout(), result.cells(), cellIndex);
       distances.readRows(
           cellIndex,
