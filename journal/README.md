@@ -150,6 +150,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [The Python client: libraries, types and transfers](python-client.md)
 - [Routes: recovering a path from stored distances](routes.md)
 - [Routes as data: many routes, sums, flows and differences](bulk-routes.md)
+- [Bounding routes by bytes, and sharing their rounds](bounded-routes.md)
 - [Exports and subset queries](exports.md)
 - [Tables: sweeping only what the targets depend on](restricted-sweep.md)
 - [Tables and exports on one scatter-gather executor](scatter-gather.md)

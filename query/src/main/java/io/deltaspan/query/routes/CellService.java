@@ -1,6 +1,5 @@
 package io.deltaspan.query.routes;
 
-import java.util.function.Function;
 import io.deltaspan.engine.route.ArcList;
 import io.deltaspan.engine.route.CellWalker;
 import io.deltaspan.engine.route.RouteCells.Query;
@@ -13,7 +12,7 @@ import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.result.ResultCatalog;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** Answers each {@link CellCall} on a node that stores the cell. */
 public final class CellService {
@@ -61,7 +60,15 @@ public final class CellService {
                         submitTask(
                             result,
                             call,
-                            cell -> results.guardRead(baseReference, () -> new long[][] {cell.findChangedSources(base, call.query())}).get())));
+                            cell ->
+                                results
+                                    .guardRead(
+                                        baseReference,
+                                        () ->
+                                            new long[][] {
+                                              cell.findChangedSources(base, call.query())
+                                            })
+                                    .get())));
   }
 
   private static long estimateTaskBytes(
@@ -102,7 +109,10 @@ public final class CellService {
     return resources.submitYieldingRead(
         resources.routes(),
         resultCount * estimateTaskBytes(result, opener.apply(() -> {}), call),
-        yieldPoint -> results.guardRead(call.header().result(), () -> reader.apply(opener.apply(yieldPoint))).get());
+        yieldPoint ->
+            results
+                .guardRead(call.header().result(), () -> reader.apply(opener.apply(yieldPoint)))
+                .get());
   }
 
   private static long[][] answerCall(ResultCatalog.Result result, StoredCell cell, CellCall call) {

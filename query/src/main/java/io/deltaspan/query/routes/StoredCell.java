@@ -51,7 +51,7 @@ final class StoredCell implements CellWalker.Distances {
   private final Runnable yieldPoint;
 
   StoredCell(ResultCatalog.Result result, int cellIndex, Caches caches, Runnable yieldPoint) {
- this.yieldPoint = yieldPoint;
+    this.yieldPoint = yieldPoint;
     this.result = result;
     this.cellIndex = cellIndex;
     this.caches = caches;
@@ -105,7 +105,7 @@ final class StoredCell implements CellWalker.Distances {
       }
     }
     if (!missing.isEmpty()) {
- yieldPoint.run();
+      yieldPoint.run();
       IncomingArcs arcs = IncomingArcs.load(result.layout(), result.cells(), cellIndex);
       distances.readRows(
           cellIndex,
