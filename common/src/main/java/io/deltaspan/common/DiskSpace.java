@@ -10,9 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -28,16 +25,6 @@ public final class DiskSpace {
    * @param freeInodeCount {@link Long#MAX_VALUE} if the file system states no limit
    */
   public record Sample(long freeBytes, long totalBytes, long freeInodeCount) {}
-
-  /** For the probes of a disk, which may hang and must not hold a carrier thread. */
-  public static final Executor PROBE_THREADS =
-      new ThreadPoolExecutor(
-          0,
-          Integer.MAX_VALUE,
-          1,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          Thread.ofPlatform().daemon().name("disk-probe").factory());
 
   /** Java has no call for inodes. The offsets are those of {@code struct statvfs} on Linux. */
   private static final @Nullable MethodHandle STATVFS =
@@ -83,7 +70,7 @@ public final class DiskSpace {
       measuring = true;
       try {
         deadlineNanos = System.nanoTime() + timeout.toNanos();
-        attempt = CompletableFuture.supplyAsync(this::updateSample, PROBE_THREADS);
+        attempt = CompletableFuture.supplyAsync(this::updateSample, SharedThreads.POOL);
       } catch (OutOfMemoryError _) {
         measuring = false;
       }

@@ -7,7 +7,9 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FileModes;
 import io.deltaspan.common.PeriodicTask;
 import io.deltaspan.common.Release;
+import io.deltaspan.common.SharedThreads;
 import io.deltaspan.control.ControlNode;
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -34,7 +36,7 @@ public final class DataDirectory implements AutoCloseable {
   private final FileChannel lockFile;
   private final DiskReserve reserve;
   private final InodeReserve inodeReserve;
-  private final Thread reserveThread;
+  private final Closeable reserveLoop;
 
   private DataDirectory(Path path, FileChannel lockFile) {
     this.lockFile = lockFile;
@@ -50,7 +52,10 @@ public final class DataDirectory implements AutoCloseable {
         new InodeReserve(
             path.resolve("reserve-inodes"), () -> space.measureSpace().freeInodeCount());
     provideSpace(0);
-    reserveThread = Thread.ofPlatform().name("reserve").daemon().start(this::maintainReserve);
+    reserveLoop =
+        SharedThreads.startLoop(
+            new PeriodicTask("the maintenance of the disk reserve", this::maintainReserve),
+            RESERVE_INTERVAL);
   }
 
   /** Creates or opens the directory. */
@@ -131,26 +136,13 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void maintainReserve() {
-    Runnable iteration =
-        new PeriodicTask(
-            "the maintenance of the disk reserve",
-            () -> {
-              inodeReserve.maintainCount(reserve.hasLog());
-              reserve.maintainSize();
-            });
-    try {
-      while (true) {
-        iteration.run();
-        Thread.sleep(RESERVE_INTERVAL);
-      }
-    } catch (InterruptedException _) {
-      LOG.debug("the reserve is no longer maintained");
-    }
+    inodeReserve.maintainCount(reserve.hasLog());
+    reserve.maintainSize();
   }
 
   @Override
   public void close() throws IOException {
-    reserveThread.interrupt();
+    reserveLoop.close();
     lockFile.close();
   }
 }

@@ -57,7 +57,7 @@ public final class BlobClient {
       new ThreadPoolExecutor(
           0,
           MAX_LOCAL_READ_COUNT,
-          10,
+          1,
           TimeUnit.SECONDS,
           new SynchronousQueue<>(),
           Thread.ofPlatform().daemon().name("blob-read").factory());

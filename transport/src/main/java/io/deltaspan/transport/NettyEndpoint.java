@@ -2,6 +2,7 @@ package io.deltaspan.transport;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.SharedThreads;
 import io.deltaspan.transport.connection.Connection;
 import io.deltaspan.transport.connection.LinkFaults;
 import io.deltaspan.transport.connection.Message;
@@ -16,10 +17,6 @@ import io.deltaspan.transport.rpc.TaskQueue;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,19 +26,8 @@ public final class NettyEndpoint implements RpcEndpoint {
   private static final int MAX_THREADS_PER_METHOD = 256;
   private static final int DISK_THREADS_PER_WORKER = 4;
 
-  /** Grows on demand. After its shutdown, the completions that remain run on their caller. */
-  private final ExecutorService executor =
-      new ThreadPoolExecutor(
-          0,
-          Integer.MAX_VALUE,
-          2,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          Thread.ofPlatform().daemon().name("rpc-", 0).factory(),
-          (task, _) -> task.run());
-
-  private final RpcServer server = new RpcServer(executor);
-  private final TaskQueue completions = new TaskQueue(executor, Integer.MAX_VALUE);
+  private final RpcServer server = new RpcServer(SharedThreads.POOL);
+  private final TaskQueue completions = new TaskQueue(SharedThreads.POOL, Integer.MAX_VALUE);
 
   private final Network network;
   private final RpcClient client;
@@ -191,7 +177,6 @@ public final class NettyEndpoint implements RpcEndpoint {
     exchangeRouter.abortGroups(failure);
     network.close();
     client.failPendingCalls(failure);
-    executor.shutdown();
   }
 
   public Network getNetwork() {

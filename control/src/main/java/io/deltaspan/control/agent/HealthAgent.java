@@ -1,9 +1,9 @@
 package io.deltaspan.control.agent;
 
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.DiskSpace;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.common.SharedThreads;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.protocol.CarrierMonitor;
 import io.deltaspan.control.protocol.HealthProtocol;
@@ -204,7 +204,7 @@ public final class HealthAgent {
             throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.toString());
           }
         },
-        DiskSpace.PROBE_THREADS);
+        SharedThreads.POOL);
   }
 
   /** A write that hangs is not repeated, so a hung disk costs two threads. */

@@ -137,7 +137,7 @@ public final class NodeAgent {
           maintainRegistration();
         });
     // Only this loop waits for a hung disk.
-    tasks.startLoop(
+    tasks.startPooledLoop(
         "collector",
         collectionRequests,
         MAINTENANCE_INTERVAL,

@@ -1,6 +1,7 @@
 package io.deltaspan.control.protocol;
 
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.SharedThreads;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -79,15 +80,25 @@ public final class TaskGroup implements AutoCloseable {
         .start(() -> runLoop(name, new Signal(), interval, iteration));
   }
 
+  /** Like {@link #startLoop}, with a platform thread only while {@code iteration} runs. */
+  public void startPooledLoop(String name, Signal signal, Duration interval, Runnable iteration) {
+    Runnable pooled = SharedThreads.wrapInPool(() -> runIteration(name, iteration));
+    Thread.ofVirtual().name("control-" + name).start(() -> runLoop(name, signal, interval, pooled));
+  }
+
   private void runLoop(String name, Signal signal, Duration interval, Runnable iteration) {
     while (!closed) {
       long seenVersion = signal.getVersion();
-      try {
-        iteration.run();
-      } catch (RuntimeException | OutOfMemoryError failure) {
-        logFailure(name, failure);
-      }
+      runIteration(name, iteration);
       signal.awaitChange(seenVersion, interval);
+    }
+  }
+
+  private static void runIteration(String name, Runnable iteration) {
+    try {
+      iteration.run();
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      logFailure(name, failure);
     }
   }
 

@@ -55,7 +55,7 @@ public final class TaskHost {
     ScheduledThreadPoolExecutor executor =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("stage-events").daemon().factory());
-    executor.setKeepAliveTime(1, TimeUnit.MINUTES);
+    executor.setKeepAliveTime(2, TimeUnit.SECONDS);
     executor.allowCoreThreadTimeOut(true);
     eventThread = executor;
   }

@@ -66,7 +66,7 @@ public final class AuditLog implements AutoCloseable {
   private final RpcEndpoint endpoint;
   private final String machine;
   private final Map<String, Boolean> recentIds =
-      Caffeine.newBuilder().maximumSize(MAX_PENDING_COUNT).<String, Boolean>build().asMap();
+      Caffeine.newBuilder().maximumSize(MAX_PENDING_COUNT).executor(Runnable::run).<String, Boolean>build().asMap();
   private final FairQueue<Entry> unwritten = new FairQueue<>();
   private final FairQueue<Entry> unsent = new FairQueue<>();
   private final ExecutorService diskThread = createThread("audit-disk");
@@ -118,8 +118,8 @@ public final class AuditLog implements AutoCloseable {
     return new ThreadPoolExecutor(
         0,
         1,
-        1,
-        TimeUnit.SECONDS,
+        50,
+        TimeUnit.MILLISECONDS,
         new LinkedBlockingQueue<>(MAX_PENDING_COUNT),
         Thread.ofPlatform().name(name).daemon().factory(),
         new ThreadPoolExecutor.DiscardPolicy());

@@ -15,7 +15,6 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -36,12 +35,6 @@ public final class HedgedCaller {
 
   private static final int MEDIAN_FACTOR = 4;
   private static final int SAMPLE_COUNT = 15;
-  private static final ScheduledThreadPoolExecutor TIMER =
-      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().name("hedge").factory());
-
-  static {
-    TIMER.setRemoveOnCancelPolicy(true);
-  }
 
   private final RpcEndpoint endpoint;
   private final long minDelayNanos;
@@ -158,11 +151,13 @@ public final class HedgedCaller {
           delayAdjuster.applyAsLong(Math.max(getMinDelayNanos(), MEDIAN_FACTOR * medianNanos));
       long stepNanos = Math.min(delayNanos - waitedNanos, getMinDelayNanos() / 2);
       Runnable task =
-          stepNanos <= 0
-              ? () -> Thread.startVirtualThread(this::startAttempt)
-              : () -> scheduleTimer(waitedNanos + stepNanos);
+          stepNanos <= 0 ? this::startAttempt : () -> scheduleTimer(waitedNanos + stepNanos);
       cancelTimer();
-      timer = result.isDone() ? null : TIMER.schedule(task, stepNanos, TimeUnit.NANOSECONDS);
+      if (!result.isDone()) {
+        CompletableFuture<Boolean> step = new CompletableFuture<>();
+        var _ = step.thenRunAsync(task, Thread::startVirtualThread);
+        timer = step.completeOnTimeout(true, stepNanos, TimeUnit.NANOSECONDS);
+      }
     }
 
     private synchronized void recordWinner(String winner, long durationNanos) {
