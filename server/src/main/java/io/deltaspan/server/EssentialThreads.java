@@ -16,7 +16,7 @@ public final class EssentialThreads {
 
   /** An array, since the handler must not allocate. */
   private static final String[] NAME_PREFIXES = {
-    "http-io", "voter", "control-", "scrubber", "leadership", "task-", "reserve", "timer"
+    "http-io", "voter", "control-", "scrubber", "leadership", "task-", "timer"
   };
 
   /** The JDK's timers of futures and of virtual threads, their unblocker, and Ratis's threads. */

@@ -8,6 +8,7 @@ import io.deltaspan.common.FileStatus;
 import io.deltaspan.common.Futures;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.PeriodicTask;
+import io.deltaspan.common.SharedThreads;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.filestore.FileLocations;
@@ -74,12 +75,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,9 +91,6 @@ public final class NodeServer implements AutoCloseable {
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final CompletableFuture<ControlNode> controlNode = new CompletableFuture<>();
   private final CompletableFuture<JobRows> jobRows = new CompletableFuture<>();
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("timer").daemon().factory());
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
 
   private NodeServer() {}
@@ -199,15 +191,12 @@ public final class NodeServer implements AutoCloseable {
                 .excludePaths(nodeFiles::isPrivate),
             new SpillDirectory(directory),
             memory);
-    resources.push(timer::shutdownNow);
     CredentialsScrubber credentialsScrubber =
         new CredentialsScrubber(config.credentialsFile(), credentials);
-    var _ =
-        timer.scheduleWithFixedDelay(
+    resources.push(
+        SharedThreads.startLoop(
             new PeriodicTask("the check of the credentials", credentialsScrubber::scrubFile),
-            2,
-            2,
-            TimeUnit.SECONDS);
+            Duration.ofSeconds(2)));
     AuditLog auditLog = closeOnShutdown(new AuditLog(directory, endpoint, config.machine()));
     ControlNode.Settings settings =
         new ControlNode.Settings(
@@ -322,26 +311,11 @@ public final class NodeServer implements AutoCloseable {
             new ServerExports(types.getType(ExportJob.class), services),
             new SnapshotExporter(control, locator, artifacts, replicaNodes, resources, survey),
             new SnapQuery(control, artifacts, replicaNodes, resources));
-    // The cleanup can wait for a leader or a hung mount, so it gets a thread while it runs.
-    ExecutorService cleaner =
-        new ThreadPoolExecutor(
-            0,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new SynchronousQueue<>(),
-            Thread.ofPlatform().name("export-cleanup").daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
-    this.resources.push(cleaner::shutdownNow);
-    Runnable cleanup =
-        new PeriodicTask(
-            "the cleanup of exports", resultRoutes.serverExports()::deleteAbandonedDrafts);
-    var _ =
-        timer.scheduleWithFixedDelay(
-            new PeriodicTask("the start of the cleanup of exports", () -> cleaner.execute(cleanup)),
-            0,
-            1,
-            TimeUnit.HOURS);
+    this.resources.push(
+        SharedThreads.startLoop(
+            new PeriodicTask(
+                "the cleanup of exports", resultRoutes.serverExports()::deleteAbandonedDrafts),
+            Duration.ofHours(1)));
     return new ApiRoutes(node, types, services, resultRoutes, inputs.uploads());
   }
 
