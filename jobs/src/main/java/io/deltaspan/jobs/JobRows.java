@@ -17,7 +17,11 @@ public final class JobRows {
 
   /** Saves each piece of an export a call to the leader. */
   private final Cache<String, JobType<?>> typesByJobId =
-      Caffeine.newBuilder().maximumSize(1024).expireAfterWrite(Duration.ofSeconds(10)).executor(Runnable::run).build();
+      Caffeine.newBuilder()
+          .maximumSize(1024)
+          .expireAfterWrite(Duration.ofSeconds(10))
+          .executor(Runnable::run)
+          .build();
 
   public JobRows(
       JobTypes types, SubmissionServices services, ExportPlanner planner, ReadResources resources) {

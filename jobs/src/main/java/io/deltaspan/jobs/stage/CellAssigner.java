@@ -42,7 +42,9 @@ public final class CellAssigner {
     int[] nodeOfCell =
         NodeAssigner.assignNodes(order, cellSizes, replicaNodesOfCell, capacities, isContiguous);
     int[] endRanks = threadCounts.clone();
-    Arrays.parallelPrefix(endRanks, Integer::sum);
+    for (int index = 1; index < endRanks.length; index++) {
+      endRanks[index] += endRanks[index - 1];
+    }
     long[] workerLoads = new long[endRanks[endRanks.length - 1]];
     int[] rankOfCell = new int[cellSizes.length];
     for (int cell : order) {

@@ -70,7 +70,8 @@ public final class CatalogLocator implements ReplicaLocator {
               });
 
   /** The latest table of each id, so that cached artifacts share one instance of it. */
-  private final Cache<Long, PlacementTable> tables = Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+  private final Cache<Long, PlacementTable> tables =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
   private final SingleFlight<Long, ArtifactRecord> loads = new SingleFlight<>();
 

@@ -66,7 +66,11 @@ public final class AuditLog implements AutoCloseable {
   private final RpcEndpoint endpoint;
   private final String machine;
   private final Map<String, Boolean> recentIds =
-      Caffeine.newBuilder().maximumSize(MAX_PENDING_COUNT).executor(Runnable::run).<String, Boolean>build().asMap();
+      Caffeine.newBuilder()
+          .maximumSize(MAX_PENDING_COUNT)
+          .executor(Runnable::run)
+          .<String, Boolean>build()
+          .asMap();
   private final FairQueue<Entry> unwritten = new FairQueue<>();
   private final FairQueue<Entry> unsent = new FairQueue<>();
   private final ExecutorService diskThread = createThread("audit-disk");
