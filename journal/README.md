@@ -27,6 +27,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Refusing truncated and stale input](incomplete-input.md)
 - [Checking the input rules from outside](input-trial.md)
 - [One input contract instead of guesses](input-contract.md)
+- [One contract for every kind of table](table-contract.md)
 - [A load without a request per edge](load-records.md)
 - [One gzip file on all workers](parallel-gzip.md)
 - [Resumable loads and index builds](resumable-loads.md)
