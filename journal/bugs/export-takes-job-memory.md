@@ -16,7 +16,7 @@ it ends with `BUSY` and is repeated.
 **Slow downloads.** A job that needs over 85% of a node's budget still failed with `BUSY` if slow exports outlasted its 100 attempts. From its tenth attempt, a stage now
 reclaims their memory: the node ends its reads with `BUSY` or cuts them, and their clients resume later or elsewhere. Server-side exports keep their share, at most an eighth.
 `MemoryPoolTest.reclaimsTheResponsesThatHoldTheShareOfAStage` and `LongReadTest.endsASlowDownloadWhoseMemoryAJobReclaims` replace a test that injected 100 refusals
-into the scheduler, whose bound remains.
+into the scheduler, whose bound remains. In a build whose stages claimed twice their share from the first attempt, four stalled downloads were cut and resumed with the same bytes.
 
 **Tried and undone.** Not counting the attempts that end with `BUSY` passed that test. But a job beside exports that never end was then still running after 300 attempts, so it is accepted and stalled,
 which the brief forbids. Any finite bound only moves the failure. Waiting inside the stage was rejected after reading the code: a streamed export keeps its reservation to its end,

@@ -12,6 +12,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import urllib3
 from graphs import list_rows
 
 import deltaspan
@@ -129,6 +130,21 @@ def test_flows_of_a_table_or_a_file(result, tmp_path, caplog):
         result.get_edge_flows(path)
     output = result.select_edge_flows(path, skip_unknown_ids=True).export_file(tmp_path / "out.csv")
     assert output.read_text() == "edge_id,source,target,flow\n1,a,b,1.5\n2,b,c,1.5\n"
+
+
+def test_flows_keep_the_events_of_their_query_parameter(cluster, result):
+    config = deltaspan.ClientConfig.read_file(cluster.config_path)
+    response = urllib3.PoolManager(
+        ca_cert_data=config.certificate, server_hostname="deltaspan"
+    ).request(
+        "POST",
+        f"https://{config.addresses[0]}/v1/jobs/{result.job_id}/flows?events=true",
+        body=b"source,vertex,demand\na,b,2\n",
+        headers={"Authorization": f"Bearer {config.token}"},
+    )
+    events, table = response.data.split(b"\n\n")
+    assert {"progress": 1} in map(json.loads, events.splitlines())
+    assert table == b"edge_id,source,target,flow\n1,a,b,2\n"
 
 
 def test_geometry_in_every_format(client, result, tmp_path):
