@@ -11,6 +11,10 @@ that node's events are on their replica nodes. A drain ends, and redundancy is f
 
 The same change fixes three more mistakes: the copies ignored zones; a draining node counted itself as a copy of a new event; and a node did not copy to another node of its own machine.
 
+**What failed.** A tester who did not write the fix broke its first version twice. All holders now sent at once, so each drain multiplied an event's lines, and the limit of size dropped 46% of a log of 24 MiB:
+a node now omits the entries that it has (`storesAnEventOnceAlthoughAllItsHoldersSendIt`). One unreadable `audit.jsonl` blocked every drain: it now counts as damaged lines, and the next node of the ring
+stands in for one that cannot store (`passesOverANodeThatCanNeitherReadNorWriteItsFile`).
+
 **Not chosen.** Adding the pending nodes to `under_replicated_count` would fire the alert on lost redundancy for a count that is not one of parts.
 
 **Tests.** `GroupMoveTest.finishesADrainOnlyAfterTheAuditEventsAreCopied`, `AuditLogTest.hasCopiedTheEventsOfDrainingMachinesWhenTheRepairReturns` and `storesTheCopiesOfAnEventInDistinctZones`.

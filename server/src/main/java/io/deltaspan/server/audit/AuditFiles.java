@@ -1,5 +1,14 @@
 package io.deltaspan.server.audit;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.NoSuchFileException;
+import java.io.Reader;
+import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import io.deltaspan.common.Hashing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.deltaspan.api.AuditEvent;
@@ -52,6 +61,7 @@ final class AuditFiles {
   static final Comparator<AuditEvent> EVENT_ORDER =
       Comparator.comparingLong(AuditFiles::parseMillis).thenComparing(AuditEvent::eventId);
 
+  private static final Logger LOG = LoggerFactory.getLogger(AuditFiles.class);
   private static final int PREFIX_LENGTH = formatPrefix("").length();
 
   /** After a failed merge, the current file grows by this part of its limit before the next. */
@@ -63,6 +73,9 @@ final class AuditFiles {
   private final Set<String> machines = ConcurrentHashMap.newKeySet();
   private volatile boolean hasReadMachines;
   private long mergeAtBytes;
+
+  /** The entries of the latest {@link #readIdHashes} or merge, and those appended since. */
+  private LongSet idHashes = new LongOpenHashSet();
 
   AuditFiles(Path directory, long maxFileBytes) {
     this.directory = directory;
@@ -95,13 +108,34 @@ final class AuditFiles {
         + "\",\"entry\":";
   }
 
+  static long hashId(Entry entry) {
+    return ByteBuffer.wrap(Hashing.computeSha256(entry.event().eventId().getBytes(UTF_8))).getLong();
+  }
+
+  /** Reads the sorted {@link #hashId} of each intact entry. Only the appending thread calls it. */
+  long[] readIdHashes() throws IOException {
+    LongSet hashes = new LongOpenHashSet();
+    forEachEntry(entry -> hashes.add(hashId(entry)));
+    idHashes = hashes;
+    return hashes.longStream().sorted().toArray();
+  }
+
+  /** Omits the entries that it has, since all their holders send them to a new replica node. */
   void appendEntries(List<Entry> entries) throws IOException {
     StringBuilder lines = new StringBuilder();
+    LongSet newHashes = new LongOpenHashSet();
     for (Entry entry : entries) {
+      long hash = hashId(entry);
+      if (idHashes.contains(hash) || !newHashes.add(hash)) {
+        continue;
+      }
       String json = new String(Json.encode(entry), UTF_8);
       machines.add(entry.machine());
       // The line feed comes first, so that a line that a crash has cut does not spoil the next.
       lines.append('\n').append(formatPrefix(json)).append(json).append('}');
+    }
+    if (lines.isEmpty()) {
+      return;
     }
     File file = getCurrentFile().toFile();
     boolean isNew = !file.exists();
@@ -112,6 +146,7 @@ final class AuditFiles {
     if (isNew) {
       DurableFiles.syncDirectory(directory);
     }
+    idHashes.addAll(newHashes);
     if (file.length() >= mergeAtBytes) {
       mergeAtBytes = file.length() + maxFileBytes / MERGE_RETRY_DIVISOR;
       mergeFiles();
@@ -122,13 +157,15 @@ final class AuditFiles {
   private void mergeFiles() throws IOException {
     List<Line> lines = new ArrayList<>();
     Map<Category, Category> categories = new HashMap<>();
+    LongSet storedHashes = new LongOpenHashSet();
     forEachLine(
-        (line, entry) ->
-            lines.add(
-                new Line(
-                    categories.computeIfAbsent(Category.classifyEvent(entry.event()), each -> each),
-                    parseMillis(entry.event()),
-                    line.getBytes(UTF_8).length + 1)));
+        (line, entry) -> {
+          if (storedHashes.add(hashId(entry))) {
+            Category category = categories.computeIfAbsent(Category.classifyEvent(entry.event()), each -> each);
+            lines.add(new Line(category, parseMillis(entry.event()), line.getBytes(UTF_8).length + 1));
+          }
+        });
+    LongSet keptHashes = new LongOpenHashSet();
     lines.sort(Comparator.comparingLong(Line::timeMillis));
     FairQueue<Line> queue = new FairQueue<>();
     lines.forEach(line -> queue.addItem(line.category(), line, line.sizeBytes()));
@@ -140,7 +177,7 @@ final class AuditFiles {
       try (Writer output = Files.newBufferedWriter(merged)) {
         forEachLine(
             (line, entry) -> {
-              if (isAfterCutoff(entry.event(), droppedMillis)) {
+              if (isAfterCutoff(entry.event(), droppedMillis) && keptHashes.add(hashId(entry))) {
                 output.append('\n').append(line);
               }
             });
@@ -155,6 +192,7 @@ final class AuditFiles {
       Files.deleteIfExists(merged);
     }
     cutoffMillis.putAll(droppedMillis);
+    idHashes = keptHashes;
   }
 
   static boolean isAfterCutoff(AuditEvent event, Map<Category, Long> cutoffMillis) {
@@ -184,30 +222,45 @@ final class AuditFiles {
   }
 
   private void forEachLine(LineConsumer consumer) throws IOException {
-    try (BufferedReader reader = new BufferedReader(new InputStreamReader(openFiles(), UTF_8))) {
-      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        String json =
-            line.length() > PREFIX_LENGTH ? line.substring(PREFIX_LENGTH, line.length() - 1) : "";
-        if (!json.isEmpty() && line.startsWith(formatPrefix(json))) {
-          consumer.acceptLine(line, Json.MAPPER.readValue(json, Entry.class));
+    List<BufferedReader> readers = openFiles();
+    try (BufferedReader _ = readers.getFirst();
+        BufferedReader _ = readers.getLast()) {
+      for (BufferedReader reader : readers) {
+        for (String line = readLine(reader); line != null; line = readLine(reader)) {
+          String json =
+              line.length() > PREFIX_LENGTH ? line.substring(PREFIX_LENGTH, line.length() - 1) : "";
+          if (!json.isEmpty() && line.startsWith(formatPrefix(json))) {
+            consumer.acceptLine(line, Json.MAPPER.readValue(json, Entry.class));
+          }
         }
       }
     }
   }
 
   /** Opens both files at once, so that a merge hides no line. */
-  private synchronized InputStream openFiles() throws IOException {
-    InputStream previous = openFile(getPreviousFile());
+  private synchronized List<BufferedReader> openFiles() {
+    return List.of(openFile(getPreviousFile()), openFile(getCurrentFile()));
+  }
+
+  /** What cannot be read counts as damaged lines, which the other replica nodes replace. */
+  private BufferedReader openFile(Path file) {
     try {
-      return new SequenceInputStream(previous, openFile(getCurrentFile()));
+      return new BufferedReader(new InputStreamReader(Files.newInputStream(file), UTF_8));
     } catch (IOException failure) {
-      previous.close();
-      throw failure;
+      if (!(failure instanceof NoSuchFileException)) {
+        LOG.warn("cannot open {}: {}", file, failure.toString());
+      }
+      return new BufferedReader(Reader.nullReader());
     }
   }
 
-  private static InputStream openFile(Path file) throws IOException {
-    return Files.exists(file) ? Files.newInputStream(file) : InputStream.nullInputStream();
+  private @Nullable String readLine(BufferedReader reader) {
+    try {
+      return reader.readLine();
+    } catch (IOException failure) {
+      LOG.warn("cannot read the audit log in {}: {}", directory, failure.toString());
+      return null;
+    }
   }
 
   /** Returns the latest {@code limit} events that {@code filter} accepts. */

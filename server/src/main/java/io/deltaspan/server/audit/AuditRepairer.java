@@ -1,5 +1,6 @@
 package io.deltaspan.server.audit;
 
+import org.jspecify.annotations.Nullable;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
@@ -71,16 +72,9 @@ final class AuditRepairer {
         RESTORE, entries -> CompletableFuture.supplyAsync(() -> storeCopies(entries), diskThread));
   }
 
-  private static long hashId(Entry entry) {
-    byte[] id = entry.event().eventId().getBytes(StandardCharsets.UTF_8);
-    return ByteBuffer.wrap(Hashing.computeSha256(id)).getLong();
-  }
-
   private Inventory readInventory() {
     try {
-      LongArrayList hashes = new LongArrayList();
-      files.forEachEntry(entry -> hashes.add(hashId(entry)));
-      return new Inventory(hashes.longStream().sorted().toArray(), files.listCutoffs());
+      return new Inventory(files.readIdHashes(), files.listCutoffs());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -104,8 +98,8 @@ final class AuditRepairer {
   }
 
   /**
-   * Supplies the nodes that have become replica nodes since the last call without a failure. Fails
-   * if one of them may still lack an entry.
+   * Supplies the nodes that have become replica nodes since the last call. The next nodes of the
+   * ring stand in for those that fail. Fails if too few remain.
    */
   void repairCopies(MachineRing ring) throws IOException {
     MachineRing earlierRing = repairedRing;
@@ -115,6 +109,19 @@ final class AuditRepairer {
       earlierRing = MachineRing.EMPTY;
       fullCheckNanos = System.nanoTime();
     }
+    MachineRing usable = ring;
+    for (StorageNode failed; (failed = supplyNewNodes(usable, earlierRing)) != null; ) {
+      if (usable.nodesByMachine().size() <= AuditLog.COPY_COUNT) {
+        throw new DeltaspanException(ErrorCode.UNAVAILABLE, failed.address() + " cannot store audit events");
+      }
+      usable = usable.removeNode(failed);
+    }
+    repairedRing = usable;
+  }
+
+  /** Returns the first node that fails, or null. */
+  private @Nullable StorageNode supplyNewNodes(MachineRing ring, MachineRing earlierRing)
+      throws IOException {
     Map<StorageNode, Set<String>> originsByNode = new HashMap<>();
     for (String origin : files.listMachines()) {
       List<StorageNode> earlierNodes = earlierRing.listReplicaNodes(origin);
@@ -123,22 +130,15 @@ final class AuditRepairer {
           .filter(node -> !node.address().equals(endpoint.getAddress()))
           .forEach(node -> originsByNode.computeIfAbsent(node, _ -> new HashSet<>()).add(origin));
     }
-    DeltaspanException lastFailure = null;
     for (Map.Entry<StorageNode, Set<String>> target : originsByNode.entrySet()) {
       try {
         sendMissingEntries(target.getKey(), target.getValue());
       } catch (DeltaspanException failure) {
-        LOG.warn(
-            "cannot repair the audit log of {}: {}",
-            target.getKey().address(),
-            failure.getMessage());
-        lastFailure = failure;
+        LOG.warn("cannot repair the audit log of {}: {}", target.getKey().address(), failure.getMessage());
+        return target.getKey();
       }
     }
-    if (lastFailure != null) {
-      throw lastFailure;
-    }
-    repairedRing = ring;
+    return null;
   }
 
   private void sendMissingEntries(StorageNode node, Set<String> origins) throws IOException {
@@ -151,7 +151,7 @@ final class AuditRepairer {
     files.forEachEntry(
         entry -> {
           if (origins.contains(entry.machine())
-              && Arrays.binarySearch(inventory.idHashes(), hashId(entry)) < 0
+              && Arrays.binarySearch(inventory.idHashes(), AuditFiles.hashId(entry)) < 0
               && AuditFiles.isAfterCutoff(entry.event(), cutoffMillis)) {
             batch.add(entry);
           }

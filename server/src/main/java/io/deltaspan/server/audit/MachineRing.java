@@ -17,6 +17,10 @@ record MachineRing(NavigableMap<String, StorageNode> nodesByMachine) {
     return new MachineRing(nodesByMachine);
   }
 
+  MachineRing removeNode(StorageNode removed) {
+    return create(nodesByMachine.values().stream().filter(node -> !node.equals(removed)).toList());
+  }
+
   /** Returns all nodes in cyclic order, from {@code machine} or else from its successor. */
   List<StorageNode> listFrom(String machine) {
     return Stream.concat(

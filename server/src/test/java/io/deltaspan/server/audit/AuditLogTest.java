@@ -1,5 +1,6 @@
 package io.deltaspan.server.audit;
 
+import java.util.concurrent.CompletableFuture;
 import static io.deltaspan.server.audit.AuditFilesTest.createEvent;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +69,32 @@ class AuditLogTest {
 
     assertThat(List.of(3, 4, 5))
         .allSatisfy(index -> assertThat(listEvents(index)).isEqualTo(expected));
+  }
+
+  @Test
+  void storesAnEventOnceAlthoughAllItsHoldersSendIt() {
+    IntStream.range(0, 4).forEach(this::startNode);
+    repairCopies(List.of(0, 1, 2));
+    List<AuditEvent> expected = IntStream.range(0, 1100).mapToObj(AuditFilesTest::createEvent).toList();
+    expected.forEach(nodes.get(0).log()::recordEvent);
+    waitUntil("three nodes have the events", () -> IntStream.range(0, 3).allMatch(index -> listEvents(index).equals(expected)));
+
+    repairCopies(List.of(1, 2, 3));
+
+    assertThat(listEntries(nodes.get(3).files())).hasSameSizeAs(expected);
+  }
+
+  @Test
+  void passesOverANodeThatCanNeitherReadNorWriteItsFile() throws IOException {
+    IntStream.range(0, 4).forEach(this::startNode);
+    // Not even root can read or write a directory.
+    Files.createDirectory(nodes.get(1).files().directory().resolve("audit.jsonl"));
+    List<AuditEvent> expected = List.of(createEvent(0));
+    nodes.get(0).log().recordEvent(expected.getFirst());
+
+    repairCopies(List.of(0, 1, 2, 3));
+
+    assertThat(List.of(0, 2, 3)).allSatisfy(index -> assertThat(listEvents(index)).isEqualTo(expected));
   }
 
   @Test
@@ -185,12 +212,11 @@ class AuditLogTest {
     byte[] request =
         PackedJson.pack(indexes.stream().map(index -> nodes.get(index).record().node()).toList())
             .getDeflated();
-    for (Node node : nodes.values()) {
-      RpcEndpoint endpoint = node.endpoint();
-      endpoint
-          .call(endpoint.getAddress(), AuditCopies.REPAIR, request, Duration.ofMinutes(1))
-          .join();
-    }
+    nodes.values().stream()
+        .map(Node::endpoint)
+        .map(endpoint -> endpoint.call(endpoint.getAddress(), AuditCopies.REPAIR, request, Duration.ofMinutes(1)))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   private static List<AuditFiles.Entry> listEntries(AuditFiles files) {
