@@ -102,6 +102,12 @@ record ExportPublisher(ExportDirectory directory, String draftId) {
       throw directory.createConflict(name);
     }
     try {
+      Revocation.requireNone(getStore(), name);
+      if (!claims.hasClaim(name, draftId)) {
+        throw new DeltaspanException(
+            ErrorCode.UNAVAILABLE,
+            "the revocation of an earlier export has deleted the claim of " + name);
+      }
       // A claim is released after its manifest is written, so this order misses no other export.
       claims.requireNoNestedClaim(name);
       if (directory.findManifest().isPresent() || hasForeignFile(claim)) {

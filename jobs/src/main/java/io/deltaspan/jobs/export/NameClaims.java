@@ -36,7 +36,7 @@ record NameClaims(FileStore store) {
     }
   }
 
-  private static final String DIRECTORY = ".claims";
+  static final String DIRECTORY = ".claims";
   private static final int SEGMENT_DIGEST_BYTES = 8;
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -50,7 +50,10 @@ record NameClaims(FileStore store) {
   }
 
   private List<String> listKeys() throws IOException {
-    return store.listFiles(DIRECTORY).stream().map(FileInfo::key).toList();
+    return store.listFiles(DIRECTORY).stream()
+        .map(FileInfo::key)
+        .filter(key -> !key.startsWith(Revocation.KEY_PREFIX))
+        .toList();
   }
 
   /** Returns the keys of the claims of {@code name}, and of the names above and below it. */
@@ -142,18 +145,29 @@ record NameClaims(FileStore store) {
       if (store.findFile(claim.name() + "/" + ExportDirectory.MANIFEST_NAME).isEmpty()) {
         List<FileInfo> parts = claim.selectParts(store.listFiles(claim.name()));
         if (!parts.isEmpty()) {
-          deleteUnderClaim(file, claim.name() + "/" + ExportDirectory.SUCCESS_NAME);
+          deleteParts(file, claim.name(), parts);
+          return;
         }
-        ParallelCalls.forEachItem(parts, part -> deleteUnderClaim(file, part.key()));
       }
     }
-    deleteUnderClaim(file, file.key());
+    if (isCurrent(file)) {
+      store.deleteFile(file.key());
+    }
+  }
+
+  private void deleteParts(FileInfo claimFile, String name, List<FileInfo> parts)
+      throws IOException {
+    try (Revocation revocation = new Revocation(store, name)) {
+      if (isCurrent(claimFile)) {
+        revocation.deleteFile(name + "/" + ExportDirectory.SUCCESS_NAME);
+        ParallelCalls.forEachItem(parts, part -> revocation.deleteFile(part.key()));
+        revocation.deleteFile(claimFile.key());
+      }
+    }
   }
 
   /** Another node may have revoked the claim meanwhile, and a new export may have the name. */
-  private void deleteUnderClaim(FileInfo claimFile, String key) throws IOException {
-    if (claimFile.equals(store.findFile(claimFile.key()).orElse(null))) {
-      store.deleteFile(key);
-    }
+  private boolean isCurrent(FileInfo claimFile) throws IOException {
+    return claimFile.equals(store.findFile(claimFile.key()).orElse(null));
   }
 }

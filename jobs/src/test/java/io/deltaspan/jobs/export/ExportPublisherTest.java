@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.deltaspan.filestore.FileStore;
 import io.deltaspan.filestore.S3FileStore;
+import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.S3Request;
 import io.deltaspan.testing.S3Server;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class ExportPublisherTest {
   private static final List<String> PART_NAMES = List.of("part-0.csv", "part-1.csv");
+  private static final String PUBLISHED_PART_DELETION = "^DELETE /[^/]+/[-0-9a-f]+/a/part-0";
 
   private static S3Server server;
   private final String url = S3Server.BUCKET_URL + "/" + UUID.randomUUID();
@@ -147,6 +149,45 @@ class ExportPublisherTest {
     store.deleteDraft("x");
     commitDraft(writeDraft("a", "y"));
     requireOnlyExport("a", "y");
+  }
+
+  /** A second process revokes the claim and commits while a deletion of the first is under way. */
+  @Test
+  void publishesNothingWhileACancellationMayStillDelete() throws IOException {
+    ExportPublisher cancelled = writeDraft("a", "x");
+    interruptCommit(cancelled, "_SUCCESS");
+    ExportPublisher next = writeDraft("a", "y");
+    AtomicBoolean hasRun = new AtomicBoolean();
+    AtomicReference<Throwable> failure = new AtomicReference<>();
+    server.interceptRequests(
+        request -> {
+          if (request.matchesTarget(PUBLISHED_PART_DELETION) && !hasRun.getAndSet(true)) {
+            failure.set(catchThrowable(() -> commitDraft(next)));
+          }
+          return request.forwardToServer();
+        });
+    cancelled.directory().deleteDraft("x");
+    assertThat(failure.get()).hasMessageContaining("still deleting");
+    commitDraft(next);
+    requireOnlyExport("a", "y");
+  }
+
+  /** The request's sender has given up on it, and has repeated it with success. */
+  @Test
+  @ExpectedFailure("files after the late deletion")
+  void keepsAnExportFromADeletionThatTheNetworkHasDelayed() throws IOException {
+    ExportPublisher cancelled = writeDraft("a", "x");
+    interruptCommit(cancelled, "_SUCCESS");
+    AtomicReference<S3Request> delayed = new AtomicReference<>();
+    server.interceptRequests(
+        request ->
+            request.matchesTarget(PUBLISHED_PART_DELETION) && delayed.compareAndSet(null, request)
+                ? request.createError(503, "SlowDown")
+                : request.forwardToServer());
+    cancelled.directory().deleteDraft("x");
+    commitDraft(writeDraft("a", "y"));
+    var _ = delayed.get().forwardToServer();
+    assertThat(listKeys()).as("files after the late deletion").contains("a/part-0.csv");
   }
 
   @Test

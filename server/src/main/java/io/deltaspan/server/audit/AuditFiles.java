@@ -1,29 +1,24 @@
 package io.deltaspan.server.audit;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.NoSuchFileException;
-import java.io.Reader;
-import java.nio.ByteBuffer;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import io.deltaspan.common.Hashing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.deltaspan.api.AuditEvent;
 import io.deltaspan.common.DurableFiles;
+import io.deltaspan.common.Hashing;
 import io.deltaspan.common.Json;
 import io.deltaspan.server.audit.FairQueue.Category;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.SequenceInputStream;
+import java.io.Reader;
 import java.io.Writer;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
@@ -39,6 +34,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The events that one node keeps, as JSON lines in two files of bounded size. When the current file
@@ -109,7 +107,8 @@ final class AuditFiles {
   }
 
   static long hashId(Entry entry) {
-    return ByteBuffer.wrap(Hashing.computeSha256(entry.event().eventId().getBytes(UTF_8))).getLong();
+    return ByteBuffer.wrap(Hashing.computeSha256(entry.event().eventId().getBytes(UTF_8)))
+        .getLong();
   }
 
   /** Reads the sorted {@link #hashId} of each intact entry. Only the appending thread calls it. */
@@ -161,8 +160,10 @@ final class AuditFiles {
     forEachLine(
         (line, entry) -> {
           if (storedHashes.add(hashId(entry))) {
-            Category category = categories.computeIfAbsent(Category.classifyEvent(entry.event()), each -> each);
-            lines.add(new Line(category, parseMillis(entry.event()), line.getBytes(UTF_8).length + 1));
+            Category category =
+                categories.computeIfAbsent(Category.classifyEvent(entry.event()), each -> each);
+            lines.add(
+                new Line(category, parseMillis(entry.event()), line.getBytes(UTF_8).length + 1));
           }
         });
     LongSet keptHashes = new LongOpenHashSet();

@@ -1,20 +1,15 @@
 package io.deltaspan.server.audit;
 
-import org.jspecify.annotations.Nullable;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
-import io.deltaspan.common.Hashing;
 import io.deltaspan.server.audit.AuditFiles.Entry;
 import io.deltaspan.storage.BlobSpace;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -112,7 +108,8 @@ final class AuditRepairer {
     MachineRing usable = ring;
     for (StorageNode failed; (failed = supplyNewNodes(usable, earlierRing)) != null; ) {
       if (usable.nodesByMachine().size() <= AuditLog.COPY_COUNT) {
-        throw new DeltaspanException(ErrorCode.UNAVAILABLE, failed.address() + " cannot store audit events");
+        throw new DeltaspanException(
+            ErrorCode.UNAVAILABLE, failed.address() + " cannot store audit events");
       }
       usable = usable.removeNode(failed);
     }
@@ -134,7 +131,10 @@ final class AuditRepairer {
       try {
         sendMissingEntries(target.getKey(), target.getValue());
       } catch (DeltaspanException failure) {
-        LOG.warn("cannot repair the audit log of {}: {}", target.getKey().address(), failure.getMessage());
+        LOG.warn(
+            "cannot repair the audit log of {}: {}",
+            target.getKey().address(),
+            failure.getMessage());
         return target.getKey();
       }
     }

@@ -1,6 +1,5 @@
 package io.deltaspan.server.audit;
 
-import java.util.concurrent.CompletableFuture;
 import static io.deltaspan.server.audit.AuditFilesTest.createEvent;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -75,9 +75,12 @@ class AuditLogTest {
   void storesAnEventOnceAlthoughAllItsHoldersSendIt() {
     IntStream.range(0, 4).forEach(this::startNode);
     repairCopies(List.of(0, 1, 2));
-    List<AuditEvent> expected = IntStream.range(0, 1100).mapToObj(AuditFilesTest::createEvent).toList();
+    List<AuditEvent> expected =
+        IntStream.range(0, 1100).mapToObj(AuditFilesTest::createEvent).toList();
     expected.forEach(nodes.get(0).log()::recordEvent);
-    waitUntil("three nodes have the events", () -> IntStream.range(0, 3).allMatch(index -> listEvents(index).equals(expected)));
+    waitUntil(
+        "three nodes have the events",
+        () -> IntStream.range(0, 3).allMatch(index -> listEvents(index).equals(expected)));
 
     repairCopies(List.of(1, 2, 3));
 
@@ -94,7 +97,8 @@ class AuditLogTest {
 
     repairCopies(List.of(0, 1, 2, 3));
 
-    assertThat(List.of(0, 2, 3)).allSatisfy(index -> assertThat(listEvents(index)).isEqualTo(expected));
+    assertThat(List.of(0, 2, 3))
+        .allSatisfy(index -> assertThat(listEvents(index)).isEqualTo(expected));
   }
 
   @Test
@@ -214,7 +218,10 @@ class AuditLogTest {
             .getDeflated();
     nodes.values().stream()
         .map(Node::endpoint)
-        .map(endpoint -> endpoint.call(endpoint.getAddress(), AuditCopies.REPAIR, request, Duration.ofMinutes(1)))
+        .map(
+            endpoint ->
+                endpoint.call(
+                    endpoint.getAddress(), AuditCopies.REPAIR, request, Duration.ofMinutes(1)))
         .toList()
         .forEach(CompletableFuture::join);
   }

@@ -1,0 +1,72 @@
+package io.deltaspan.jobs.export;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Hashing;
+import io.deltaspan.filestore.FileStore;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.UUID;
+
+/**
+ * One process's deletion of the files that a cancelled export has left under its name. The next
+ * export of that name writes the same keys, so a marker holds it up until every such process has
+ * ended. The marker precedes the process's check of the claim, and the next export looks for
+ * markers after it has acquired its own.
+ */
+final class Revocation implements AutoCloseable {
+  static final String KEY_PREFIX = NameClaims.DIRECTORY + "/revoking-";
+
+  /** No deletion starts later. With all its retries, it ends before the marker expires. */
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Bounds how long the marker of a crashed process holds up a name. */
+  private static final Duration MARKER_LIFETIME = Duration.ofMinutes(15);
+
+  private final FileStore store;
+  private final String markerKey;
+  private final long startNanos = System.nanoTime();
+
+  Revocation(FileStore store, String name) throws IOException {
+    this.store = store;
+    markerKey = getKeyPrefix(name) + System.currentTimeMillis() + "-" + UUID.randomUUID();
+    store.writeFile(markerKey, _ -> {});
+  }
+
+  private static String getKeyPrefix(String name) {
+    byte[] digest = Hashing.computeSha256(name.getBytes(StandardCharsets.UTF_8));
+    return KEY_PREFIX + HexFormat.of().formatHex(digest, 0, Long.BYTES) + "-";
+  }
+
+  /** Fails with {@code UNAVAILABLE} while a process may still delete files under {@code name}. */
+  static void requireNone(FileStore store, String name) throws IOException {
+    String prefix = getKeyPrefix(name);
+    for (FileStore.FileInfo file : store.listFiles(NameClaims.DIRECTORY)) {
+      if (file.key().startsWith(prefix)) {
+        long startMillis = Long.parseLong(file.key().substring(prefix.length()).split("-", 2)[0]);
+        if (Math.abs(System.currentTimeMillis() - startMillis) < MARKER_LIFETIME.toMillis()) {
+          throw new DeltaspanException(
+              ErrorCode.UNAVAILABLE,
+              "a node is still deleting a cancelled export from %s; repeat this one after %d minutes, or choose another name"
+                  .formatted(store.getLocation(name), MARKER_LIFETIME.toMinutes()));
+        }
+        store.deleteFile(file.key());
+      }
+    }
+  }
+
+  void deleteFile(String key) throws IOException {
+    if (System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE, "the deletion of " + store.getLocation(key) + " has timed out");
+    }
+    store.deleteFile(key);
+  }
+
+  @Override
+  public void close() throws IOException {
+    store.deleteFile(markerKey);
+  }
+}
