@@ -98,7 +98,8 @@ class TokenTest {
       return Role.ADMIN;
     }
     boolean onlyReads =
-        path.matches(".*/(export|export-plan|export-piece|flows|snap|dashboard-tokens|prune-plan)");
+        path.matches(
+            ".*/(export|export-plan|export-piece|flows|snap(-columns)?|dashboard-tokens|prune-plan)");
     return method.equals("GET") || onlyReads ? Role.READER : Role.ANALYST;
   }
 
