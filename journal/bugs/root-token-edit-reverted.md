@@ -9,4 +9,7 @@
 **Fix.** A valid file with a new inode or modification time is an edit, and any other change is damage. A node uses an edited root token within 2 s, so the replacement needs no restart.
 
 **Tests.** `CredentialsScrubberTest.keepsAndUsesAnEditThatResemblesTheOldValue`, `SecretReplacementTest.replacesTheRootTokenBeforeAndAfterARestart`.
-`repairsAFlippedBitAnywhereAndAMissingFile` was wrong: it flipped bits by a write that changed the modification time, as no disk does. It now keeps that time, for the same offsets.
+`repairsAFlippedBitAnywhereAndAMissingFile` flipped bits by a write that changed the modification time, as no disk does. It now keeps that time for the bits of the token and the secret.
+
+**What failed.** The first version took every readable new file for an edit, and the test kept the time at all offsets. A tester who did not write it showed that a damaged key then stayed.
+An edit must now leave the id, the certificate and the key consistent.

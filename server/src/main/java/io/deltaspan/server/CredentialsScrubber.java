@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -50,11 +53,31 @@ final class CredentialsScrubber extends FileScrubber {
     boolean isEdited = !version.equals(knownVersion);
     knownVersion = version;
     ClusterCredentials stored = ClusterCredentials.read(file);
-    if (!isEdited && !stored.equals(expected)) {
+    if (!stored.equals(expected) && !(isEdited && isValidEdit(stored))) {
       return false;
     }
     expected = stored;
     return true;
+  }
+
+  /** Any token or secret is valid. The other fields can be checked against each other. */
+  private boolean isValidEdit(ClusterCredentials stored) {
+    if (!stored.clusterId().equals(expected.clusterId())
+        && stored.clusterSecret().equals(expected.clusterSecret())) {
+      return false;
+    }
+    if (stored.certificatePem().equals(expected.certificatePem())) {
+      return stored.privateKeyPem().equals(expected.privateKeyPem());
+    }
+    try {
+      X509Certificate certificate = stored.parseCertificate();
+      certificate.verify(certificate.getPublicKey());
+      return !Arrays.equals(
+          certificate.getTBSCertificate(), expected.parseCertificate().getTBSCertificate());
+    } catch (GeneralSecurityException _) {
+      // A certificate with a new key need not be self-signed.
+      return !stored.privateKeyPem().equals(expected.privateKeyPem());
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.deltaspan.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.transport.tls.ClusterCredentials;
@@ -34,9 +35,13 @@ final class CredentialsScrubberTest {
     for (int offset = 0; offset < original.length; offset += 7) {
       byte[] damaged = original.clone();
       damaged[offset] ^= 1;
-      // Damage to the disk leaves the time of the last modification.
       FileTime modifiedTime = Files.getLastModifiedTime(file);
-      Files.setLastModifiedTime(Files.write(file, damaged), modifiedTime);
+      Files.write(file, damaged);
+      // Only the time of the last modification tells damage to these values from an edit.
+      if (!new String(damaged, UTF_8).contains(credentials.clientToken())
+          || !new String(damaged, UTF_8).contains(credentials.clusterSecret())) {
+        Files.setLastModifiedTime(file, modifiedTime);
+      }
       assertThat(scrubAndRead()).as("offset %d", offset).isEqualTo(credentials);
     }
     Files.delete(file);

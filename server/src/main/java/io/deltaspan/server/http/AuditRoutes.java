@@ -32,7 +32,10 @@ public record AuditRoutes(ControlPlane control, Authenticator authenticator, Aud
       Pattern.compile("/v1/uploads.*|.*/(load-preview|prune-plan|compare)");
 
   private static final Pattern PATH_PARAMETER = Pattern.compile("\\{\\w+}");
-  private static final int MAX_TEXT_LENGTH = 300;
+
+  /** Exceeds the longest name of an export. */
+  private static final int MAX_TEXT_LENGTH = 1200;
+
   private static final int MAX_QUERY_VALUE_LENGTH = 100;
   private static final int DEFAULT_LIMIT = 1000;
   private static final int MAX_LIMIT = 10_000;
