@@ -10,9 +10,9 @@
 
 **Not chosen.** `If-Match` cannot tell the parts apart, since a repeated export has the same bytes. Unique part names would break the documented ones.
 
-**Test.** `ExportPublisherTest.publishesNothingWhileACancellationMayStillDelete`.
+**Second attempt.** A request that its sender had given up on could still arrive after the marker was removed. Each deletion is now sent once without the SDK's retries. If that fails, the marker stays until
+the signatures have expired.
 
-**Cost.** A process that crashes during such a deletion holds up that name for 15 minutes.
+**Tests.** `ExportPublisherTest.publishesNothingWhileACancellationMayStillDelete` and `publishesNothingWhileADelayedDeletionMayArrive`.
 
-**Open.** A request that its sender has given up on can still arrive: `keepsAnExportFromADeletionThatTheNetworkHasDelayed` is expected to fail. Keeping the marker after every failed attempt would close that, for as long as
-the signature is valid, but would block the name for 15 minutes after any 503.
+**Cost.** A crash or a transient error during such a deletion holds up that one name for 25 minutes.

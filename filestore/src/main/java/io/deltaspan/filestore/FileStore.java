@@ -61,6 +61,11 @@ public interface FileStore {
   /** Does nothing if the file is absent. */
   void deleteFile(String key) throws IOException;
 
+  /** Like {@link #deleteFile}, but sends one request, so none is outstanding after a success. */
+  default void deleteFileWithoutRetry(String key) throws IOException {
+    deleteFile(key);
+  }
+
   /** Returns how many more bytes may be written. */
   long getAvailableBytes() throws IOException;
 

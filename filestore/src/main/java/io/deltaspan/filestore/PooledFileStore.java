@@ -114,6 +114,11 @@ public final class PooledFileStore implements FileStore {
   }
 
   @Override
+  public void deleteFileWithoutRetry(String key) throws IOException {
+    runAction(key, store -> store.deleteFileWithoutRetry(key));
+  }
+
+  @Override
   public long getAvailableBytes() throws IOException {
     return runCall("", FileStore::getAvailableBytes);
   }

@@ -16,6 +16,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -175,10 +177,28 @@ public final class S3FileStore implements FileStore {
 
   @Override
   public void deleteFile(String key) throws IOException {
-    String objectKey = resolveKey(key);
+    deleteObject(resolveKey(key), _ -> {});
+  }
+
+  @Override
+  public void deleteFileWithoutRetry(String key) throws IOException {
+    deleteObject(
+        resolveKey(key),
+        settings ->
+            settings.overrideConfiguration(
+                requests -> requests.retryStrategy(AwsRetryStrategy.doNotRetry())));
+  }
+
+  private void deleteObject(String objectKey, SdkPlugin plugin) throws IOException {
     bucket.sendRequest(
         objectKey,
-        client -> client.deleteObject(delete -> delete.bucket(bucket.getName()).key(objectKey)));
+        client ->
+            client.deleteObject(
+                delete ->
+                    delete
+                        .bucket(bucket.getName())
+                        .key(objectKey)
+                        .overrideConfiguration(request -> request.addPlugin(plugin))));
   }
 
   @Override

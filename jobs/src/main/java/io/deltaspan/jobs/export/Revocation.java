@@ -19,15 +19,18 @@ import java.util.UUID;
 final class Revocation implements AutoCloseable {
   static final String KEY_PREFIX = NameClaims.DIRECTORY + "/revoking-";
 
-  /** No deletion starts later. With all its retries, it ends before the marker expires. */
+  /** No deletion starts later. */
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
 
-  /** Bounds how long the marker of a crashed process holds up a name. */
-  private static final Duration MARKER_LIFETIME = Duration.ofMinutes(15);
+  /** Outlasts the last deletion's retries, and the 15 minutes for which a signature is valid. */
+  private static final Duration MARKER_LIFETIME = Duration.ofMinutes(25);
 
   private final FileStore store;
   private final String markerKey;
   private final long startNanos = System.nanoTime();
+
+  /** A request that has failed may still arrive, so the marker then stays until it expires. */
+  private volatile boolean hasOutstandingRequest;
 
   Revocation(FileStore store, String name) throws IOException {
     this.store = store;
@@ -49,7 +52,7 @@ final class Revocation implements AutoCloseable {
         if (Math.abs(System.currentTimeMillis() - startMillis) < MARKER_LIFETIME.toMillis()) {
           throw new DeltaspanException(
               ErrorCode.UNAVAILABLE,
-              "a node is still deleting a cancelled export from %s; repeat this one after %d minutes, or choose another name"
+              "a node may still be deleting a cancelled export from %s; repeat this one after %d minutes, or choose another name"
                   .formatted(store.getLocation(name), MARKER_LIFETIME.toMinutes()));
         }
         store.deleteFile(file.key());
@@ -62,11 +65,18 @@ final class Revocation implements AutoCloseable {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE, "the deletion of " + store.getLocation(key) + " has timed out");
     }
-    store.deleteFile(key);
+    try {
+      store.deleteFileWithoutRetry(key);
+    } catch (DeltaspanException _) {
+      hasOutstandingRequest = true;
+      store.deleteFile(key);
+    }
   }
 
   @Override
   public void close() throws IOException {
-    store.deleteFile(markerKey);
+    if (!hasOutstandingRequest) {
+      store.deleteFile(markerKey);
+    }
   }
 }

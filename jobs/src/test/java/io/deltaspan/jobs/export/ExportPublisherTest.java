@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.deltaspan.filestore.FileStore;
 import io.deltaspan.filestore.S3FileStore;
-import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.S3Request;
 import io.deltaspan.testing.S3Server;
 import java.io.IOException;
@@ -167,15 +166,14 @@ class ExportPublisherTest {
           return request.forwardToServer();
         });
     cancelled.directory().deleteDraft("x");
-    assertThat(failure.get()).hasMessageContaining("still deleting");
+    assertThat(failure.get()).hasMessageContaining("still be deleting");
     commitDraft(next);
     requireOnlyExport("a", "y");
   }
 
   /** The request's sender has given up on it, and has repeated it with success. */
   @Test
-  @ExpectedFailure("files after the late deletion")
-  void keepsAnExportFromADeletionThatTheNetworkHasDelayed() throws IOException {
+  void publishesNothingWhileADelayedDeletionMayArrive() throws IOException {
     ExportPublisher cancelled = writeDraft("a", "x");
     interruptCommit(cancelled, "_SUCCESS");
     AtomicReference<S3Request> delayed = new AtomicReference<>();
@@ -185,9 +183,11 @@ class ExportPublisherTest {
                 ? request.createError(503, "SlowDown")
                 : request.forwardToServer());
     cancelled.directory().deleteDraft("x");
-    commitDraft(writeDraft("a", "y"));
-    var _ = delayed.get().forwardToServer();
-    assertThat(listKeys()).as("files after the late deletion").contains("a/part-0.csv");
+    ExportPublisher next = writeDraft("a", "y");
+    assertThatThrownBy(() -> commitDraft(next)).hasMessageContaining("still be deleting");
+    assertThat(delayed.get()).isNotNull();
+    assertThat(store.listFiles("a")).isEmpty();
+    commitDraft(writeDraft("b", "z"));
   }
 
   @Test
