@@ -164,7 +164,7 @@ public final class AttributeWriter {
     }
     long valueCount = rowCount * attributes.size();
     memory.reserveBytes(
-        (base == null ? 1 : 2) * Long.BYTES * valueCount + partBytes,
+        (base == null ? 1L : 2L) * Long.BYTES * valueCount + partBytes,
         purpose,
         base == null ? "use fewer attributes" : "load the changed edge list");
     memory.limitStore(

@@ -19,6 +19,25 @@ import org.junit.jupiter.api.Test;
 
 class LoadDetailTest {
   @Test
+  void recoversTheReverseWeightsThatAnEarlierReleaseDerived() {
+    SnapshotLayout layout =
+        new SnapshotLayout(
+            true, WeightFormat.INTEGER, 2, 1, 0, 0, 0, 1, new int[] {2}, new int[] {1});
+    Map<ColumnRole, String> names = Map.of(ColumnRole.REVERSE_WEIGHT, "back");
+    LoadDetail.Derivation derivation = new LoadDetail.Derivation("roads", 0, false, null);
+    assertThat(
+            new LoadDetail(layout, null, List.of(), null, names, derivation, InputSchema.GENERATED)
+                .recoverSchema()
+                .hasWeightPerArc(true))
+        .isTrue();
+    assertThat(
+            new LoadDetail(layout, null, List.of(), null, names, null, InputSchema.GENERATED)
+                .recoverSchema()
+                .hasWeightPerArc(true))
+        .isFalse();
+  }
+
+  @Test
   void trustsNoNameOfADerivedSnapshotWithoutASchema() {
     InputSchema loaded = LoadDetail.decode(createSnapshot("first", 1, null)).recoverSchema();
     assertThat(loaded.columns().recorded()).isTrue();
