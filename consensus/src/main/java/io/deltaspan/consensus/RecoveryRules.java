@@ -1,5 +1,7 @@
 package io.deltaspan.consensus;
 
+import static java.util.function.Predicate.not;
+import java.util.function.Predicate;
 import io.deltaspan.consensus.VoterReport.ServerStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
@@ -235,15 +237,21 @@ final class RecoveryRules {
         .toList();
   }
 
-  /** Returns whether {@code responses} have each commit of {@code members}, despite an old disk. */
+  /**
+   * Returns whether {@code responses} have each commit of {@code members}, despite an old disk. A
+   * recovery may have removed one of an even number of members, so half of them is not enough.
+   */
   static boolean excludesHiddenCommit(List<VoterReport> responses, List<Member> members) {
-    int minority = (members.size() - 1) / 2;
-    long currentCount =
+    Predicate<Stream<String>> isQuorum =
+        addresses -> Configuration.of(members).selectRecoveredMembers(addresses.toList()).isPresent();
+    Stream<String> currentAddresses =
         responses.stream()
             .filter(report -> report.currentMembers().stream().anyMatch(members::contains))
-            .count();
-    return currentCount > minority
-        || listHolders(responses, members).size() > minority + 1
+            .map(VoterReport::address);
+    List<String> holders = listHolders(responses, members);
+    return isQuorum.test(currentAddresses)
+        || members.stream()
+            .allMatch(old -> isQuorum.test(holders.stream().filter(not(old.address()::equals))))
         || listAbsentAddresses(responses, members.stream().map(Member::address)).isEmpty();
   }
 

@@ -1,5 +1,8 @@
 package io.deltaspan.consensus;
 
+import org.junit.jupiter.api.Test;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,6 +84,24 @@ final class RecoveryModelTest {
     assertThatThrownBy(() -> exploreSchedule(new RecoveryModel(defect), schedule, filter))
         .isInstanceOf(AssertionError.class)
         .hasMessageStartingWith("a commit is lost");
+  }
+
+  /** The generation has five members, and the old disk is the only one of its three in a survey. */
+  @Test
+  void oldDiskHidesNoCommitOfAGenerationThatCompletedAMove() {
+    String steps =
+        "\n0 moves the vote of 4 to 5\njoint\ncommit on [0, 1, 2, 3, 4, 5]\ncommit on [0, 1, 2, 3, 4, 5]"
+            + "\n[0, 1, 2] are sealed for 2\n[0, 1, 2] install 2\n[0, 1, 2] elect 0"
+            + "\ncommit on [0, 1, 2]\n2 restarts with damage ROLLED_BACK";
+    Set<String> traces = new HashSet<>();
+    exploreSchedule(
+        new RecoveryModel(Defect.NONE),
+        "MCER",
+        state -> {
+          traces.add(state.trace);
+          return steps.startsWith(state.trace);
+        });
+    assertThat(traces).contains(steps);
   }
 
   @ParameterizedTest
