@@ -205,6 +205,8 @@ final class MembershipManager {
     if (leader.getConfiguration().members().contains(member)) {
       return;
     }
+    // A deposed leader's joint entry would let a wiped node count for a log without its commits.
+    Futures.awaitResult(leader.confirmLeadership());
     try {
       setMember(leader, address, member);
     } catch (DeltaspanException failure) {

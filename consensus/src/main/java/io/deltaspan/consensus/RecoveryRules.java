@@ -164,8 +164,8 @@ final class RecoveryRules {
     List<VoterReport> counted =
         responses.stream().filter(report -> !formerVoters.contains(report)).toList();
     boolean needsConfirmation =
-        !excludesHiddenCommit(counted, configuration.members())
-            || !excludesHiddenCommit(counted, configuration.previousMembers());
+        !excludesHiddenCommit(counted, configuration.members(), configuration.previousMembers().isEmpty())
+            || !excludesHiddenCommit(counted, configuration.previousMembers(), true);
     Stream<String> possibleVoters =
         Stream.concat(
             memberAddresses.stream(),
@@ -238,12 +238,14 @@ final class RecoveryRules {
   }
 
   /**
-   * Returns whether {@code responses} have each commit of {@code members}, despite an old disk. A
-   * recovery may have removed one of an even number of members, so half of them is not enough.
+   * Returns whether {@code responses} have each commit of {@code members}, despite an old disk.
+   *
+   * @param isEstablished whether their joint configuration has ended. An earlier recovery may then
+   *     have removed one of an even number, so half of them no longer intersects every commit
    */
-  static boolean excludesHiddenCommit(List<VoterReport> responses, List<Member> members) {
+  static boolean excludesHiddenCommit(List<VoterReport> responses, List<Member> members, boolean isEstablished) {
     Predicate<Stream<String>> isQuorum =
-        addresses -> Configuration.of(members).selectRecoveredMembers(addresses.toList()).isPresent();
+        addresses -> isEstablished ? Configuration.of(members).selectRecoveredMembers(addresses.toList()).isPresent() : 2 * addresses.count() >= members.size();
     Stream<String> currentAddresses =
         responses.stream()
             .filter(report -> report.currentMembers().stream().anyMatch(members::contains))

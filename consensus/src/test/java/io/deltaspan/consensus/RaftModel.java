@@ -144,6 +144,10 @@ final class RaftModel {
             .withPredecessor(predecessor);
     next.startServer(index, copyLog(log, member), next.nodes[index].damage());
     successors.accept(next);
+    // The leader confirms its term after the node has joined.
+    if (listQuorums(next, leader, log.summary().configuration(), log.currentTerm()).isEmpty()) {
+      return;
+    }
     Stream<Member> others =
         members.stream().filter(other -> !other.address().equals(member.address()));
     List<Member> joined = Stream.concat(others, Stream.of(member)).toList();
