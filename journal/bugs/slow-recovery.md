@@ -26,3 +26,5 @@ Five voter processes with TLS restarted beside one process with 400 `LeaderClien
 | 3; 1 | 0 | 4.4 | 4.6 |
 
 One core cannot send the calls of 0.3.0 at their full rate, so the third row shows no difference. The target of 10 s is for two cores per voter; it has not been measured on separate machines.
+
+The competing recoveries were not reproduced. With five nodes and 12 busy loops on one core, a restart of the leader started none, before or after the fix; a leader answered after 37 and 31 s.

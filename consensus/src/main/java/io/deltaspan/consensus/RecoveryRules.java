@@ -1,7 +1,7 @@
 package io.deltaspan.consensus;
 
 import static java.util.function.Predicate.not;
-import java.util.function.Predicate;
+
 import io.deltaspan.consensus.VoterReport.ServerStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -164,7 +165,8 @@ final class RecoveryRules {
     List<VoterReport> counted =
         responses.stream().filter(report -> !formerVoters.contains(report)).toList();
     boolean needsConfirmation =
-        !excludesHiddenCommit(counted, configuration.members(), configuration.previousMembers().isEmpty())
+        !excludesHiddenCommit(
+                counted, configuration.members(), configuration.previousMembers().isEmpty())
             || !excludesHiddenCommit(counted, configuration.previousMembers(), true);
     Stream<String> possibleVoters =
         Stream.concat(
@@ -243,9 +245,13 @@ final class RecoveryRules {
    * @param isEstablished whether their joint configuration has ended. An earlier recovery may then
    *     have removed one of an even number, so half of them no longer intersects every commit
    */
-  static boolean excludesHiddenCommit(List<VoterReport> responses, List<Member> members, boolean isEstablished) {
+  static boolean excludesHiddenCommit(
+      List<VoterReport> responses, List<Member> members, boolean isEstablished) {
     Predicate<Stream<String>> isQuorum =
-        addresses -> isEstablished ? Configuration.of(members).selectRecoveredMembers(addresses.toList()).isPresent() : 2 * addresses.count() >= members.size();
+        addresses ->
+            isEstablished
+                ? Configuration.of(members).selectRecoveredMembers(addresses.toList()).isPresent()
+                : 2 * addresses.count() >= members.size();
     Stream<String> currentAddresses =
         responses.stream()
             .filter(report -> report.currentMembers().stream().anyMatch(members::contains))

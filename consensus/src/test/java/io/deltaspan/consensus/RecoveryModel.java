@@ -442,7 +442,8 @@ record RecoveryModel(Defect defect) {
     return switch (defect) {
       case NO_CONFIRMATION -> false;
       case NO_MOVED_CHECK, NO_JOINT_CHECK ->
-          !RecoveryRules.excludesHiddenCommit(reports, recovery.source().configuration().members(), false);
+          !RecoveryRules.excludesHiddenCommit(
+              reports, recovery.source().configuration().members(), false);
       default -> recovery.needsConfirmation();
     };
   }
