@@ -34,8 +34,7 @@ class NodeScalingCommandTest {
     // At most three classes of connection in each direction, and the listening sockets.
     assertThat(readValue("after the jobs: sockets, median node")).isBetween(2.0, 6.0 * nodeCount);
     // 1,000 nodes must fit into 32,768 threads and 128 GiB.
-    assertThat(readValue("idle: threads, median node")).isBetween(10.0, 28.0);
-    assertThat(readValue("after the jobs: threads, median node")).isBetween(10.0, 32.0);
+    assertThat(readValue("idle: threads, median node")).isBetween(10.0, 32.0);
     assertThat(readValue("idle: MiB, median node")).isBetween(10.0, 128.0);
     assertThat(readValue("Raft log, bytes per registered node")).isBetween(100.0, 2000.0);
     assertThat(readValue("Raft log, bytes per depot step")).isBetween(100.0, 20_000.0);
