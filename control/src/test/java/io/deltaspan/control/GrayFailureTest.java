@@ -148,22 +148,21 @@ class GrayFailureTest {
 
   @Test
   void keepsALeaderWhoseIoThreadsAreBusy() {
-    AtomicInteger checkCount = new AtomicInteger();
-    int reporter = (leader + 1) % CLUSTER_SIZE;
+    AtomicInteger roundCount = new AtomicInteger();
     cluster.network.setDeliveryHook(
-        (address, method) -> {
-          if (address.equals(getAddress(reporter)) && method.equals("health.find_unreachable")) {
-            checkCount.incrementAndGet();
-          }
-        });
+        (_, method) -> roundCount.addAndGet(method.equals("health.find_unreachable") ? 1 : 0));
     cluster.network.delayIoThreads(getAddress(leader), Duration.ofMillis(500));
     ControlPlane control = cluster.getNode(leader).control().getControlPlane();
 
+    // Two checks run at a time, and six failed rounds of one always exclude the peer.
     waitUntil(
-        "the leader has checked the link four times",
+        "the leader has run 18 rounds of checks",
         () -> {
-          cluster.getNode(reporter).endpoint().getPeerHealth().recordSuspect(getAddress(leader));
-          return checkCount.get() >= 4 || !control.getClusterView().faults().isEmpty();
+          IntStream.range(0, CLUSTER_SIZE)
+              .filter(index -> index != leader)
+              .mapToObj(index -> cluster.getNode(index).endpoint().getPeerHealth())
+              .forEach(peers -> peers.recordSuspect(getAddress(leader)));
+          return roundCount.get() >= 18 || !control.getClusterView().faults().isEmpty();
         });
 
     assertThat(control.getClusterView().faults()).isEmpty();
