@@ -44,7 +44,8 @@ class SharedThreadsTest {
           throw new OutOfMemoryError();
         };
 
-    try (var _ = SharedThreads.startLoop(new PeriodicTask("test", iteration), Duration.ofMillis(1))) {
+    try (var _ =
+        SharedThreads.startLoop(new PeriodicTask("test", iteration), Duration.ofMillis(1))) {
       assertThat(runs.await(60, TimeUnit.SECONDS)).isTrue();
     }
   }

@@ -11,6 +11,7 @@ import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.system.ReadinessTest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,6 +102,11 @@ class FormerVotersTest {
         "the minority refuses requests",
         () -> catchThrowable(createClient(formerNodes, Duration.ZERO)::listTokens) != null);
     assertThat(minority.getClusterStatus().writeRefusal()).contains("refuses requests");
+    waitUntil(
+        "no node of the minority is ready",
+        () ->
+            formerNodes.stream()
+                .allMatch(node -> ReadinessTest.fetchStatus(node, "/v1/ready") == 503));
     assertThatThrownBy(minority::resumeCluster).hasMessageContaining("has a leader");
     assertAllNodesLeadToTheMajority("ana");
 

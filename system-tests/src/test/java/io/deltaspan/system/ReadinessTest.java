@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** What a load balancer sees of a node that cannot serve requests. */
 @Timeout(300)
-class ReadinessTest {
+public class ReadinessTest {
   @Test
   void nodeWithoutLeaderIsHealthyButNotReady() {
     try (ProcessCluster cluster =
@@ -37,7 +37,7 @@ class ReadinessTest {
         () -> fetchStatus(node, "/v1/ready") == expectedStatus);
   }
 
-  static int fetchStatus(LocalNode node, String path) {
+  public static int fetchStatus(LocalNode node, String path) {
     try {
       HttpURLConnection connection =
           (HttpURLConnection)
