@@ -7,7 +7,6 @@ so some show the cause instead of the symptom. The linked entry says what was tr
 
 | Bug | Test | Note |
 |---|---|---|
-| [`if_absent` and an equal table in other batches](bugs/if-absent-table-batches.md) | `test_accepts_an_equal_table_in_other_batches` | |
 | [Accepted, then no disk](bugs/accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [Backups of five former voters](bugs/backups-of-former-voters.md) | `ObsoleteBackupsTest.backupsOfFiveFormerVotersFormNoSecondCluster` | The second cluster, not the worker. More than two disks are rolled back |
 | [Backups of all voters bring back a revoked token](bugs/backups-pass-as-current.md) | `VoterLossTest.refusesARevokedTokenAfterAllLogsWereRestored` | More than two disks are rolled back |
@@ -17,8 +16,6 @@ so some show the cause instead of the symptom. The linked entry says what was tr
 | [A stage that is longer than the time between faults](bugs/stage-longer-than-faults.md) | `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` | Planted faults |
 | [Slow near the least memory](bugs/cell-decoded-per-source.md) | `SmallHeapTest.keepsItsBatchCountNearTheLeastMemory` | The number of waves |
 | [One source waits beside a large stage](bugs/waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStageOfAnotherSnapshot` | Planted shares |
-| [Slow exports outlast a job's attempts](bugs/export-takes-job-memory.md) | `JobProgressTest.completesAStageWhoseMemoryExportsHoldForAllItsAttempts` | Planted errors |
-| [The last quarter of an added machine's share](bugs/share-lost-at-leader-change.md) | `MovePlannerTest.completesTheLastQuarterOfAShareUnderTheNextLeader` | The planner on a model of the cluster |
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
 
 ## Without a test
