@@ -13,6 +13,7 @@
 - **Rejected.** Storing the node count and the timeout scale. The seed knows its callers, and Ratis keeps the scale with which it starts, so a stored one would slow every later election.
 - **Tests.** `SeedCallsTest`, `RecoveryTimerTest`, `AbsentVoterTest.voterThatRespondsLateCountsForAConfirmationAndForbidsARebuild`. `RaftCluster.acceptAbsentVoters` no longer repeats a refused confirmation.
 - **Cost.** If a voter's machine drops packets, planning and confirming a recovery, or a rebuild, take 10 s each instead of 2 s.
+- **A race.** On a busy host, `FormerVotersTest` once got the wait for absent voters after their confirmation, from a survey that had begun earlier. A seal or a running recovery now ends that refusal. No test forces this order.
 
 ## Measurements
 

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ public final class RatisLog implements ReplicatedLog {
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private final SingleTaskRunner maintenance = new SingleTaskRunner(RatisLog::createThread);
   private final StallDetector stalls = new StallDetector();
+  private final AtomicLong sealCount = new AtomicLong();
   private final VoterContacts contacts = new VoterContacts();
   private volatile Refusal refusal = Refusal.NONE;
 
@@ -130,7 +132,7 @@ public final class RatisLog implements ReplicatedLog {
     RatisLog log =
         new RatisLog(directory.toAbsolutePath(), endpoint, knownState, listener, settings);
     log.registerMethod(VoterMethods.SURVEY, (voter, caller) -> voter.host.handleSurvey(caller));
-    log.registerMethod(VoterMethods.SEAL, (voter, request) -> voter.host.handleSeal(request));
+    log.registerMethod(VoterMethods.SEAL, log::handleSeal);
     log.registerMethod(VoterMethods.INSTALL, (voter, chunk) -> voter.host.handleInstall(chunk));
     log.registerMethod(VoterMethods.JOIN, (voter, request) -> voter.host.handleJoin(request));
     log.registerMethod(VoterMethods.VERIFY, (voter, request) -> voter.host.handleVerify(request));
@@ -293,6 +295,16 @@ public final class RatisLog implements ReplicatedLog {
     events.closeEvents();
   }
 
+  /** A seal outdates the refusal, also that of a running survey, which clients take as final. */
+  private boolean handleSeal(Voter voter, VoterMethods.SealRequest request) throws IOException {
+    boolean isSealed = voter.host.handleSeal(request);
+    if (isSealed) {
+      sealCount.incrementAndGet();
+      refusal = Refusal.NONE;
+    }
+    return isSealed;
+  }
+
   private void runVoter(ReplicatedState state) {
     VoterHost host;
     try {
@@ -346,7 +358,9 @@ public final class RatisLog implements ReplicatedLog {
       if (findLeaderAddress().isPresent()) {
         writeFailure = "";
       }
-      refusal = coordinator.runRound();
+      long seenSealCount = sealCount.get();
+      Refusal latest = coordinator.runRound();
+      refusal = sealCount.get() == seenSealCount ? latest : Refusal.NONE;
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       if (closeSignal.getCount() > 0) {
         LOG.warn(

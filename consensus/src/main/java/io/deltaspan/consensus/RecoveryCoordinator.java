@@ -119,6 +119,8 @@ final class RecoveryCoordinator {
         case FollowLeader _ -> postponeRecovery(Refusal.NONE);
         case Recover recovery when !recovery.needsConfirmation() ->
             recoverAfterDelay(recovery, local, survey);
+        case Decision _ when survey.reports.stream().anyMatch(VoterReport::coordinating) ->
+            postponeRecovery(Refusal.NONE);
         case Decision _ when !unreachableVoters.isEmpty() ->
             postponeRecovery(new Refusal(describeUnreachableVoters(unreachableVoters), false));
         case Refuse refused ->
