@@ -34,14 +34,22 @@ public record LoadedEdges(
     Map<ColumnRole, String> columnNames,
     @Nullable InputSchema schema,
     @Nullable ValueTable attributes) {
+  /** The budget of any cell's edge has room for a text id of this size. */
+  private static final int SHORT_NAME_BYTES = 32;
+
   /**
    * Returns the {@link LoadMemory#payloadBytesPerEdge}. Attributes and names are written in turn.
    */
   public long estimatePayloadBytesPerEdge() {
+    // Names count twice, since a node receives the replicas of other cells meanwhile.
     return Math.max(
         attributes == null
             ? 0
             : (long) CellAttributes.WRITING_BYTES_PER_VALUE * attributes.getNames().size(),
-        names == null ? 0 : VertexNames.WRITING_COPY_COUNT * names.getMeanNameBytes());
+        names == null
+            ? 0
+            : 2
+                * VertexNames.WRITING_COPY_COUNT
+                * Math.max(0, names.getMeanNameBytes() - SHORT_NAME_BYTES));
   }
 }
