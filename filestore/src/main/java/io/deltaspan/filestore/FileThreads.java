@@ -23,7 +23,12 @@ import java.util.concurrent.TimeoutException;
  */
 final class FileThreads {
   /** How long a caller waits, and the code of its failure after that. */
-  record Timeout(Duration duration, ErrorCode code) {}
+  record Timeout(Duration duration, ErrorCode code) {
+    DeltaspanException createError(String location) {
+      return new DeltaspanException(
+          code, "%s did not respond within %d s".formatted(location, duration.toSeconds()));
+    }
+  }
 
   /** The threads of one location, and the number of calls that run or wait for one. */
   private record Share(Semaphore permits, int callCount) {}
@@ -62,9 +67,7 @@ final class FileThreads {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE, "cannot access " + location + ": all file threads are in use");
     } catch (TimeoutException _) {
-      throw new DeltaspanException(
-          timeout.code(),
-          "%s did not respond within %d s".formatted(location, timeout.duration().toSeconds()));
+      throw timeout.createError(location);
     }
   }
 

@@ -16,7 +16,7 @@ import java.util.Optional;
  */
 public final class PooledFileStore implements FileStore {
   /** An export has two writers per processor. */
-  private static final int MAX_LOCATION_THREAD_COUNT =
+  static final int MAX_LOCATION_THREAD_COUNT =
       Math.max(64, 4 * Runtime.getRuntime().availableProcessors());
 
   /** As long as a job may make no progress. The job is not retried. */

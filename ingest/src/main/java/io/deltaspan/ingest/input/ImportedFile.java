@@ -20,6 +20,9 @@ record ImportedFile(SourceFile file, ImportDirectories directories, ImportVersio
   /** A channel copies through a cached direct buffer as large as the read, so reads are small. */
   private static final int MAX_READ_BYTES = 256 << 10;
 
+  /** What one call, which has a timeout and a buffer of its own, reads. */
+  private static final int MAX_CALL_BYTES = 1 << 20;
+
   ImportedFile(SourceFile file, ImportDirectories directories) {
     this(file, directories, new ImportVersions());
   }
@@ -38,7 +41,7 @@ record ImportedFile(SourceFile file, ImportDirectories directories, ImportVersio
           file.name(),
           file.object() != null
               ? new FileVersion(Map.of("object", file.object()))
-              : FileVersion.readVersion(directories.resolveFile(file.name())));
+              : directories.readFile(file.name(), FileVersion::readVersion));
     } catch (IOException e) {
       throw createImportError(file.name(), e);
     }
@@ -68,7 +71,18 @@ record ImportedFile(SourceFile file, ImportDirectories directories, ImportVersio
   }
 
   private void readLocalFile(long offset, ByteBuffer target) throws IOException {
-    Path path = directories.resolveFile(file.name());
+    int startPosition = target.position();
+    do {
+      long position = offset + target.position() - startPosition;
+      int length = Math.min(MAX_CALL_BYTES, target.remaining());
+      byte[] content = directories.readFile(file.name(), path -> readRange(path, position, length));
+      target.put(content);
+    } while (target.hasRemaining());
+  }
+
+  private byte[] readRange(Path path, long offset, int sizeBytes) throws IOException {
+    byte[] content = new byte[sizeBytes];
+    ByteBuffer target = ByteBuffer.wrap(content);
     try (FileChannel channel =
         FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS)) {
       for (long position = offset; target.hasRemaining(); ) {
@@ -84,5 +98,6 @@ record ImportedFile(SourceFile file, ImportDirectories directories, ImportVersio
       }
       versions.requireSameVersion(file.name(), FileVersion.readVersion(path));
     }
+    return content;
   }
 }

@@ -6,7 +6,6 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.Json;
 import io.deltaspan.tables.ContentDigest;
-import io.deltaspan.tables.FileVersion;
 import io.deltaspan.tables.PartFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -118,7 +117,7 @@ public record LoadFingerprint(
           }
           for (Path path : directories.listExistingFiles(file.name())) {
             versions.add(
-                path.toString() + new TreeMap<>(FileVersion.readVersion(path).attributes()));
+                path.toString() + new TreeMap<>(directories.readVersion(path).attributes()));
           }
         }
       } catch (IOException failure) {

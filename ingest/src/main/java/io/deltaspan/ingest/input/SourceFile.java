@@ -6,7 +6,6 @@ import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.tables.FileContent;
 import io.deltaspan.tables.PartFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -38,7 +37,7 @@ record SourceFile(
   static List<SourceFile> listFiles(
       LoadRequest request, ImportDirectories importDirectories, ImportVersions versions) {
     List<SourceFile> files = new ArrayList<>();
-    PartFiles parts = new PartFiles(request.allowUncommittedFiles(), request.allPartitions());
+    PartFiles parts = new PartFiles(request.allowUncommittedFiles(), request.allPartitions(), importDirectories.openTree());
     List<Path> namedFiles = new ArrayList<>();
     Map<Optional<Change>, List<Path>> pathsByChange = new LinkedHashMap<>();
     ImportedObjects objects = importDirectories.createObjectListing();
@@ -81,16 +80,13 @@ record SourceFile(
         List<String> names = importDirectories.listParts(file.name(), parts);
         versions.requireSameParts(file.name(), names);
         for (String part : names) {
-          Path path = importDirectories.resolveFile(part);
-          // Not the real path, since a link may give a partition its name.
-          Path namedPath = importDirectories.resolveName(part);
-
-          files.add(new SourceFile(part, Files.size(path), null, file.change(), null, null));
+          ImportDirectories.LocalFile local = importDirectories.describeFile(part);
+          files.add(new SourceFile(part, local.sizeBytes(), null, file.change(), null, null));
           pathsByChange
               .computeIfAbsent(Optional.ofNullable(file.change()), _ -> new ArrayList<>())
-              .add(namedPath);
+              .add(local.namedPath());
           if (part.equals(file.name())) {
-            namedFiles.add(path);
+            namedFiles.add(local.realPath());
           }
         }
       } catch (IOException e) {
