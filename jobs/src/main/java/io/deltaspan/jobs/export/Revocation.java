@@ -3,6 +3,7 @@ package io.deltaspan.jobs.export;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
+import io.deltaspan.filestore.Cleanup;
 import io.deltaspan.filestore.FileStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -25,6 +26,12 @@ final class Revocation implements AutoCloseable {
   /** Outlasts the last deletion's retries, and the 15 minutes for which a signature is valid. */
   private static final Duration MARKER_LIFETIME = Duration.ofMinutes(25);
 
+  /** An export waits only for a younger marker, since an older one's process may have crashed. */
+  private static final Duration MAX_EXPORT_DELAY = Duration.ofMinutes(1);
+
+  /** The content of a marker that stays until it expires. */
+  private static final String FAILURE_CONTENT = "failed";
+
   private final FileStore store;
   private final String markerKey;
   private final long startNanos = System.nanoTime();
@@ -43,21 +50,46 @@ final class Revocation implements AutoCloseable {
     return KEY_PREFIX + HexFormat.of().formatHex(digest, 0, Long.BYTES) + "-";
   }
 
-  /** Fails with {@code UNAVAILABLE} while a process may still delete files under {@code name}. */
+  /**
+   * Fails while a process may still delete files under {@code name}: with {@code UNAVAILABLE} if
+   * that is likely to end soon, and otherwise with {@code CONFLICT}.
+   */
   static void requireNone(FileStore store, String name) throws IOException {
+    if (checkMarkers(store, name)) {
+      throw createRefusal(ErrorCode.UNAVAILABLE, store.getLocation(name), Duration.ZERO);
+    }
+  }
+
+  /** Fails with {@code CONFLICT} if a deletion under {@code name} has failed or is overdue. */
+  static void requireNoneStalled(FileStore store, String name) throws IOException {
+    var _ = checkMarkers(store, name);
+  }
+
+  /** Like {@link #requireNoneStalled}, and returns whether a deletion is under way. */
+  private static boolean checkMarkers(FileStore store, String name) throws IOException {
     String prefix = getKeyPrefix(name);
+    boolean isUnderWay = false;
     for (FileStore.FileInfo file : store.listFiles(NameClaims.DIRECTORY)) {
       if (file.key().startsWith(prefix)) {
         long startMillis = Long.parseLong(file.key().substring(prefix.length()).split("-", 2)[0]);
-        if (Math.abs(System.currentTimeMillis() - startMillis) < MARKER_LIFETIME.toMillis()) {
-          throw new DeltaspanException(
-              ErrorCode.UNAVAILABLE,
-              "a node may still be deleting a cancelled export from %s; repeat this one after %d minutes, or choose another name"
-                  .formatted(store.getLocation(name), MARKER_LIFETIME.toMinutes()));
+        Duration age = Duration.ofMillis(System.currentTimeMillis() - startMillis);
+        if (age.abs().compareTo(MARKER_LIFETIME) >= 0) {
+          Cleanup.runQuietly(store.getLocation(file.key()), () -> store.deleteFile(file.key()));
+        } else if (file.sizeBytes() > 0 || age.abs().compareTo(MAX_EXPORT_DELAY) > 0) {
+          throw createRefusal(ErrorCode.CONFLICT, store.getLocation(name), age);
+        } else {
+          isUnderWay = true;
         }
-        store.deleteFile(file.key());
       }
     }
+    return isUnderWay;
+  }
+
+  private static DeltaspanException createRefusal(ErrorCode code, String location, Duration age) {
+    return new DeltaspanException(
+        code,
+        "a node may still be deleting a cancelled export from %s; repeat this one after %d minutes, or choose another name"
+            .formatted(location, Math.ceilDiv(MARKER_LIFETIME.minus(age).toSeconds(), 60)));
   }
 
   void deleteFile(String key) throws IOException {
@@ -75,7 +107,10 @@ final class Revocation implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    if (!hasOutstandingRequest) {
+    if (hasOutstandingRequest) {
+      store.writeFile(
+          markerKey, output -> output.write(FAILURE_CONTENT.getBytes(StandardCharsets.UTF_8)));
+    } else {
       store.deleteFile(markerKey);
     }
   }

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.filestore.FileStore;
 import io.deltaspan.filestore.S3FileStore;
 import io.deltaspan.testing.S3Request;
 import io.deltaspan.testing.S3Server;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -150,6 +153,25 @@ class ExportPublisherTest {
     requireOnlyExport("a", "y");
   }
 
+  /** The scheduler retries only {@code UNAVAILABLE}. */
+  private static void requireRefusal(Throwable failure, ErrorCode expectedCode) {
+    assertThat(failure)
+        .hasMessageContaining("still be deleting")
+        .isInstanceOfSatisfying(
+            DeltaspanException.class,
+            refusal -> assertThat(refusal.getCode()).isEqualTo(expectedCode));
+  }
+
+  @Test
+  void refusesTheNameAfterACrashDuringACancellation() throws IOException {
+    var _ = new Revocation(store, "a");
+    String key = listKeys().getFirst();
+    store.deleteFile(key);
+    long startMillis = System.currentTimeMillis() - Duration.ofMinutes(2).toMillis();
+    store.writeFile(key.replaceFirst("-\\d{13}-", "-" + startMillis + "-"), _ -> {});
+    requireRefusal(catchThrowable(() -> commitDraft(writeDraft("a", "y"))), ErrorCode.CONFLICT);
+  }
+
   /** A second process revokes the claim and commits while a deletion of the first is under way. */
   @Test
   void publishesNothingWhileACancellationMayStillDelete() throws IOException {
@@ -166,7 +188,7 @@ class ExportPublisherTest {
           return request.forwardToServer();
         });
     cancelled.directory().deleteDraft("x");
-    assertThat(failure.get()).hasMessageContaining("still be deleting");
+    requireRefusal(failure.get(), ErrorCode.UNAVAILABLE);
     commitDraft(next);
     requireOnlyExport("a", "y");
   }
@@ -184,7 +206,8 @@ class ExportPublisherTest {
                 : request.forwardToServer());
     cancelled.directory().deleteDraft("x");
     ExportPublisher next = writeDraft("a", "y");
-    assertThatThrownBy(() -> commitDraft(next)).hasMessageContaining("still be deleting");
+    requireRefusal(catchThrowable(next.directory()::requireUnusedName), ErrorCode.CONFLICT);
+    requireRefusal(catchThrowable(() -> commitDraft(next)), ErrorCode.CONFLICT);
     assertThat(delayed.get()).isNotNull();
     assertThat(store.listFiles("a")).isEmpty();
     commitDraft(writeDraft("b", "z"));
