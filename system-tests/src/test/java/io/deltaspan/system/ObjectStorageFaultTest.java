@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -141,6 +142,28 @@ class ObjectStorageFaultTest {
                 "--name",
                 name),
         ObjectStorageFaultTest::checkSnapshot);
+  }
+
+  @Test
+  void namesTheRefusalOfAListingOrACancellation() throws IOException {
+    String name = ProcessCluster.createName();
+    String jobId = cluster.runJob("mst", snapshot).jobId();
+    refuseRequests(S3Request::isCopy);
+    cluster.run("export", jobId, "--server-output", name).requireFailure(1, "403");
+    refuseRequests(request -> request.matchesTarget("^DELETE"));
+    cluster.run("server-export", "cancel", name).requireFailure(1, S3Server.BUCKET_URL, "403");
+    refuseRequests(request -> request.matchesTarget("^GET"));
+    cluster.run("server-export", "list").requireFailure(1, S3Server.BUCKET_URL, "403");
+    endFaults();
+    cluster.run("server-export", "cancel", name).requireSuccess();
+  }
+
+  private static void refuseRequests(Predicate<S3Request> isRefused) throws IOException {
+    server.interceptRequests(
+        request ->
+            isRefused.test(request)
+                ? request.createError(403, "AccessDenied")
+                : request.forwardToServer());
   }
 
   @Test

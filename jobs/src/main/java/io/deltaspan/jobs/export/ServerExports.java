@@ -238,7 +238,23 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
   }
 
   /** Returns the exports that are running or interrupted, by name. */
-  public List<UnfinishedExport> listExports() throws IOException {
+  public List<UnfinishedExport> listExports() {
+    try {
+      return describeExports();
+    } catch (IOException failure) {
+      throw describeFailure("list the exports in", "", failure);
+    }
+  }
+
+  /** The server takes an {@link IOException} for a failure of the client's connection. */
+  private DeltaspanException describeFailure(String action, String key, IOException failure) {
+    return new DeltaspanException(
+        ErrorCode.INTERNAL,
+        "cannot %s %s: %s".formatted(action, getStore().getLocation(key), failure),
+        failure);
+  }
+
+  private List<UnfinishedExport> describeExports() throws IOException {
     List<UnfinishedExport> exports = new ArrayList<>();
     List<JobStatus> jobs = type.store() == null ? List.of() : listJobs();
     for (JobStatus job : jobs) {
@@ -284,7 +300,15 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
    * @param startedAt selects the export that the list showed with this time; the request also
    *     succeeds if that export has been cancelled
    */
-  public void cancelExport(String name, String startedAt, Identity identity) throws IOException {
+  public void cancelExport(String name, String startedAt, Identity identity) {
+    try {
+      cancelJobAndDeleteParts(name, startedAt, identity);
+    } catch (IOException failure) {
+      throw describeFailure("delete the parts of", name, failure);
+    }
+  }
+
+  private void cancelJobAndDeleteParts(String name, String startedAt, Identity identity) throws IOException {
     for (JobStatus job : listJobs()) {
       if (job.hasDestination(name) && startedAt.equals(formatStartTime(job))) {
         identity.checkOwner("the export " + name, job::user);
