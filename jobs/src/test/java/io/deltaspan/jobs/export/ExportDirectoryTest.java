@@ -160,7 +160,9 @@ class ExportDirectoryTest {
   private static String commitAfter(CyclicBarrier barrier, ExportDirectory export, String draftId)
       throws Exception {
     barrier.await();
-    while (true) {
+    // The scheduler's limit, with a delay that lets the other export withdraw its claim.
+    for (int attemptIndex = 0; attemptIndex < 100; attemptIndex++) {
+      Thread.sleep(5L * attemptIndex);
       try {
         commitDraft(export, draftId, 1, 10);
         return "complete";
@@ -171,6 +173,7 @@ class ExportDirectoryTest {
         }
       }
     }
+    return ErrorCode.UNAVAILABLE.name();
   }
 
   @ParameterizedTest
