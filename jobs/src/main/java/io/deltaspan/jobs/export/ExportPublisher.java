@@ -109,7 +109,7 @@ record ExportPublisher(ExportDirectory directory, String draftId) {
             "the revocation of an earlier export has deleted the claim of " + name);
       }
       // A claim is released after its manifest is written, so this order misses no other export.
-      claims.requireNoNestedClaim(name);
+      claims.requireNoOverlappingClaim(name, draftId);
       if (directory.findManifest().isPresent() || hasForeignFile(claim)) {
         throw directory.createConflict(name);
       }

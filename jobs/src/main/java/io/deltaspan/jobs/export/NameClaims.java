@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.Json;
+import io.deltaspan.filestore.Cleanup;
 import io.deltaspan.filestore.FileStore;
 import io.deltaspan.filestore.FileStore.FileInfo;
 import io.deltaspan.filestore.ParallelCalls;
@@ -11,10 +12,12 @@ import io.deltaspan.jobs.export.ExportDirectory.Part;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files by which exports, of any cluster, own their names while they are published. A claim
  * records the files that its export may have left under the name, and is abandoned once its draft
- * is deleted.
+ * is deleted. One that cannot be deleted is released by a marker, and the next claim of its name
+ * has a key with a generation number.
  */
 record NameClaims(FileStore store) {
   /** The content of a claim's file. */
@@ -36,7 +40,10 @@ record NameClaims(FileStore store) {
     }
   }
 
+  private record Listing(List<FileInfo> held, List<FileInfo> released) {}
+
   static final String DIRECTORY = ".claims";
+  private static final String RELEASE_KEY_PREFIX = DIRECTORY + "/released-";
   private static final int SEGMENT_DIGEST_BYTES = 8;
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -44,34 +51,75 @@ record NameClaims(FileStore store) {
   /** Returns a file name with a digest per segment, so nested names are prefixes of each other. */
   private static String getKey(String name) {
     return Stream.of(name.split("/", -1))
-        .map(segment -> Hashing.computeSha256(segment.getBytes(StandardCharsets.UTF_8)))
-        .map(digest -> HexFormat.of().formatHex(digest, 0, SEGMENT_DIGEST_BYTES))
+        .map(NameClaims::formatDigest)
         .collect(Collectors.joining("", DIRECTORY + "/", ""));
   }
 
-  private List<String> listKeys() throws IOException {
-    return store.listFiles(DIRECTORY).stream()
-        .map(FileInfo::key)
-        .filter(key -> !key.startsWith(Revocation.KEY_PREFIX))
-        .toList();
+  private static String formatDigest(String text) {
+    byte[] digest = Hashing.computeSha256(text.getBytes(StandardCharsets.UTF_8));
+    return HexFormat.of().formatHex(digest, 0, SEGMENT_DIGEST_BYTES);
   }
 
-  /** Returns the keys of the claims of {@code name}, and of the names above and below it. */
-  private List<String> listOverlappingKeys(String name) throws IOException {
+  /** Returns the key of the name of {@code claimFile}. */
+  private static String getNameKey(FileInfo claimFile) {
+    return claimFile.key().split("-", 2)[0];
+  }
+
+  /** Returns the empty file that releases this version of {@code claimFile}, and no later one. */
+  private static String getReleaseKey(FileInfo claimFile) {
+    return RELEASE_KEY_PREFIX + formatDigest(claimFile.key() + " " + claimFile.version());
+  }
+
+  private Listing listClaims(Predicate<String> selectsNameKey) throws IOException {
+    List<FileInfo> files = store.listFiles(DIRECTORY);
+    Set<String> keys = files.stream().map(FileInfo::key).collect(Collectors.toSet());
+    Listing listing = new Listing(new ArrayList<>(), new ArrayList<>());
+    for (FileInfo file : files) {
+      if (!file.key().startsWith(Revocation.KEY_PREFIX)
+          && !file.key().startsWith(RELEASE_KEY_PREFIX)
+          && selectsNameKey.test(getNameKey(file))) {
+        (keys.contains(getReleaseKey(file)) ? listing.released() : listing.held()).add(file);
+      }
+    }
+    return listing;
+  }
+
+  /** Returns the claims of {@code name}, and of the names above and below it. */
+  private Listing listOverlappingClaims(String name) throws IOException {
     String ownKey = getKey(name);
-    return listKeys().stream()
-        .filter(key -> key.startsWith(ownKey) || ownKey.startsWith(key))
-        .toList();
+    return listClaims(key -> key.startsWith(ownKey) || ownKey.startsWith(key));
   }
 
   /** Returns false if another draft has claimed the name. It may be repeated. */
   boolean acquireClaim(Claim claim) throws IOException {
-    return store.claimFile(getKey(claim.name()), Json.encode(claim))
+    String nameKey = getKey(claim.name());
+    Listing listing = listClaims(nameKey::equals);
+    Set<String> usedKeys =
+        listing.released().stream().map(FileInfo::key).collect(Collectors.toSet());
+    String key = nameKey;
+    for (int generation = 1; usedKeys.contains(key); generation++) {
+      key = nameKey + "-" + generation;
+    }
+    return (listing.held().isEmpty() && store.claimFile(key, Json.encode(claim)))
         || hasClaim(claim.name(), claim.draftId());
   }
 
   boolean hasClaim(String name, String draftId) throws IOException {
-    Claim claim = store.findContent(getKey(name)).map(NameClaims::decodeClaim).orElse(null);
+    return !listOwnClaims(name, draftId).isEmpty();
+  }
+
+  private List<FileInfo> listOwnClaims(String name, String draftId) throws IOException {
+    List<FileInfo> files = new ArrayList<>();
+    for (FileInfo file : listClaims(getKey(name)::equals).held()) {
+      if (belongsToDraft(file, draftId)) {
+        files.add(file);
+      }
+    }
+    return files;
+  }
+
+  private boolean belongsToDraft(FileInfo claimFile, String draftId) throws IOException {
+    Claim claim = store.findContent(claimFile.key()).map(NameClaims::decodeClaim).orElse(null);
     return claim != null && claim.draftId().equals(draftId);
   }
 
@@ -85,40 +133,58 @@ record NameClaims(FileStore store) {
   }
 
   /**
-   * Fails if a name above or below the claimed {@code name} has a claim. Of two exports that see
-   * each other's claims, the inner one fails for good, and the outer one is retried.
+   * Fails if another draft has a claim of the claimed {@code name}, or of one above or below it. Of
+   * two nested exports that see each other's claims, the inner one fails for good, and the outer
+   * one is retried.
    */
-  void requireNoNestedClaim(String name) throws IOException {
+  void requireNoOverlappingClaim(String name, String draftId) throws IOException {
     String ownKey = getKey(name);
-    for (String key : listOverlappingKeys(name)) {
-      if (!key.equals(ownKey)) {
-        boolean isOuter = key.startsWith(ownKey);
+    for (FileInfo file : listOverlappingClaims(name).held()) {
+      boolean isSameName = getNameKey(file).equals(ownKey);
+      if (!isSameName || !belongsToDraft(file, draftId)) {
+        boolean isOuter = !isSameName && file.key().startsWith(ownKey);
         throw new DeltaspanException(
             isOuter ? ErrorCode.UNAVAILABLE : ErrorCode.CONFLICT,
             "another export is being published %s %s; choose another name"
-                .formatted(isOuter ? "inside" : "around", store.getLocation(name)));
+                .formatted(isSameName ? "as" : isOuter ? "inside" : "around", store.getLocation(name)));
       }
     }
   }
 
   void releaseClaim(String name, String draftId) throws IOException {
-    if (hasClaim(name, draftId)) {
-      store.deleteFile(getKey(name));
+    for (FileInfo file : listOwnClaims(name, draftId)) {
+      try {
+        store.deleteFile(file.key());
+      } catch (IOException | DeltaspanException _) {
+        store.writeFile(getReleaseKey(file), _ -> {});
+      }
     }
   }
 
   /** Revokes all abandoned claims. */
   void revokeAbandonedClaims() throws IOException {
-    for (String key : listKeys()) {
-      revokeIfAbandoned(key);
-    }
+    revokeAbandonedClaims(listClaims(_ -> true));
   }
 
   /** Revokes the abandoned claims that are in the way of {@code name}. */
   void revokeAbandonedClaims(String name) throws IOException {
-    for (String key : listOverlappingKeys(name)) {
-      revokeIfAbandoned(key);
+    revokeAbandonedClaims(listOverlappingClaims(name));
+  }
+
+  private void revokeAbandonedClaims(Listing listing) throws IOException {
+    for (FileInfo file : listing.held()) {
+      revokeIfAbandoned(file.key());
     }
+    Cleanup.runQuietly(
+        store.getLocation(DIRECTORY),
+        () -> {
+          for (FileInfo file : listing.released()) {
+            if (isCurrent(file)) {
+              store.deleteFile(file.key());
+              store.deleteFile(getReleaseKey(file));
+            }
+          }
+        });
   }
 
   private void revokeIfAbandoned(String key) throws IOException {
@@ -137,14 +203,16 @@ record NameClaims(FileStore store) {
   /** Deletes the claim, and before it the published files of an export without a manifest. */
   private void revokeIfAbandoned(FileInfo file, @Nullable Claim claim) throws IOException {
     if (claim != null) {
-      if (store.hasDraft(claim.draftId())) {
+      // A claim is released before its draft is deleted, and its name may then be another's.
+      if (store.hasDraft(claim.draftId()) || store.findFile(getReleaseKey(file)).isPresent()) {
         return;
       }
       // Without its source, a copy that is under way fails.
       store.deleteDraft(claim.draftId());
       if (store.findFile(claim.name() + "/" + ExportDirectory.MANIFEST_NAME).isEmpty()) {
         List<FileInfo> parts = claim.selectParts(store.listFiles(claim.name()));
-        if (!parts.isEmpty()) {
+        // Beside a claim of another generation, the parts may be that export's.
+        if (!parts.isEmpty() && listClaims(getNameKey(file)::equals).held().size() <= 1) {
           deleteParts(file, claim.name(), parts);
           return;
         }

@@ -237,6 +237,30 @@ class ExportPublisherTest {
     assertThat(store.findContent("a/part-0.csv").orElseThrow()).asString(UTF_8).isEqualTo("z");
   }
 
+  /** The bucket's owner removes each export, and only the nodes' deletions are refused. */
+  @Test
+  void reusesANameWhoseClaimsCannotBeDeleted() throws IOException {
+    for (String id : List.of("x", "y", "z")) {
+      for (FileStore.FileInfo file : store.listFiles("a")) {
+        store.deleteFile(file.key());
+      }
+      ExportPublisher export = writeDraft("a", id);
+      server.interceptRequests(
+          request ->
+              request.matchesTarget("^DELETE")
+                  ? request.createError(403, "AccessDenied")
+                  : request.forwardToServer());
+      export.directory().requireUnusedName();
+      commitDraft(export);
+      endFaults();
+    }
+    for (String id : List.of("x", "y", "z")) {
+      store.deleteDraft(id);
+    }
+    new NameClaims(store).revokeAbandonedClaims();
+    requireOnlyExport("a", "z");
+  }
+
   @Test
   void completesWithoutItsCleanupWhichLaterKeepsTheExport() throws IOException {
     ExportPublisher export = writeDraft("a", "x");
