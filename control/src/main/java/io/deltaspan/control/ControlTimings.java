@@ -43,6 +43,12 @@ public record ControlTimings(
           Clock.SYSTEM);
 
   private static final int STUCK_FACTOR = 3;
+  private static final int IDLE_DIVISOR = 30;
+
+  /** A stage that accesses files and reports no progress for this long may be hung. */
+  public Duration getIdleTimeout() {
+    return stallTimeout.dividedBy(IDLE_DIVISOR);
+  }
 
   /** A worker that is blocked for this long waits for no call, and is stuck. */
   public Duration getStuckTimeout() {

@@ -27,6 +27,10 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
       return CompletableFuture.completedFuture(true);
     }
 
+    default CompletableFuture<?> fetchInputs(StageAssignment assignment, int task) {
+      return fetchInputs(task);
+    }
+
     /** Runs while the node creates the stage's tasks. It may block. */
     default void interceptStart(int nodeIndex) {}
 
@@ -69,7 +73,7 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
 
       @Override
       public CompletableFuture<?> prepareTask(int taskIndex) {
-        return hook.get().fetchInputs(taskIndex);
+        return hook.get().fetchInputs(assignment, taskIndex);
       }
 
       @Override

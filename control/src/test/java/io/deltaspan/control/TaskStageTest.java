@@ -9,7 +9,9 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Priority;
 import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
@@ -37,6 +39,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -83,6 +86,55 @@ class TaskStageTest {
     List<JobRecord> jobs = IntStream.range(0, 6).mapToObj(_ -> submitJob()).toList();
     jobs.forEach(job -> assertCompleteInOneStage(job, Set.of()));
     assertThat(runs.stream().map(Run::nodeIndex).distinct()).hasSize(NODE_COUNT);
+  }
+
+  private JobRecord submitExport(String name) {
+    JobRequest query = TestRequests.createQuery(FakeTasks.USER, snapshot, 1);
+    return cluster
+        .getControlPlane()
+        .submitJob(
+            new JobRequest(
+                JobKind.of("EXPORT", JobKind.Output.FILES, false),
+                query.user(),
+                name,
+                JobStatus.computeFilesDigest(name, name),
+                query.snapshotName(),
+                query.snapshotArtifactId(),
+                null,
+                null,
+                false,
+                false,
+                0,
+                0,
+                query.spec()));
+  }
+
+  @Test
+  @Tag("slow")
+  void runsAnExportWhileOthersHangInAllSlots() {
+    Set<String> hungIds = ConcurrentHashMap.newKeySet();
+    cluster.setTaskHook(
+        new FakeTasks.Hook() {
+          @Override
+          public void interceptTask(
+              StageAssignment assignment, int nodeIndex, int task, TaskContext context) {}
+
+          @Override
+          public CompletableFuture<?> fetchInputs(StageAssignment assignment, int task) {
+            if (assignment.job().request().idempotencyKey().startsWith("hung")) {
+              hungIds.add(assignment.job().jobId());
+              return new CompletableFuture<>();
+            }
+            return CompletableFuture.completedFuture(true);
+          }
+        });
+    IntStream.range(0, 4).forEach(index -> submitExport("hung" + index));
+    waitUntil("four exports hang", () -> hungIds.size() == 4);
+    String jobId = submitExport("healthy").jobId();
+    assertThat(cluster.getControlPlane().awaitJobStatus(jobId, Duration.ofSeconds(90)).state())
+        .isEqualTo(JobState.COMPLETE);
+    assertThat(hungIds)
+        .allMatch(id -> cluster.getControlPlane().getJobStatus(id).state() == JobState.RUNNING);
   }
 
   @Test

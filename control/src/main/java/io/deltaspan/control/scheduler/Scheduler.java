@@ -417,7 +417,7 @@ public final class Scheduler {
     if (!scheduled.retryPolicy.isDue()) {
       return "the last attempt failed because " + scheduled.restartCause;
     }
-    if (!StageSlots.hasFreeSlot(job.request(), expectsTasks, scheduled.taskDemand, listGrants())) {
+    if (!StageSlots.hasFreeSlot(job.request(), expectsTasks, scheduled.taskDemand, listOtherSlots(scheduled))) {
       return "other jobs of its priority have their turn";
     }
     return memoryIsClaimed
@@ -538,7 +538,7 @@ public final class Scheduler {
     others.remove(getGrant(scheduled));
     Optional<StageSlots.Grant> resized =
         StageSlots.grantTaskMemory(scheduled.request, demand, others)
-            .filter(_ -> StageSlots.hasFreeSlot(scheduled.request, true, demand, others))
+            .filter(_ -> StageSlots.hasFreeSlot(scheduled.request, true, demand, listOtherSlots(scheduled)))
             .filter(
                 grant -> !memoryIsClaimed || (grant.memoryShare() == 0 && !grant.sharesMemory()));
     resized.ifPresent(grant -> scheduled.grant = grant);
@@ -554,6 +554,20 @@ public final class Scheduler {
     for (ScheduledJob scheduled : scheduledJobs.values()) {
       if (scheduled.attempt != null) {
         grants.add(getGrant(scheduled));
+      }
+    }
+    return grants;
+  }
+
+  /** A stage at a hung location keeps its memory, but leaves its wide slot to another. */
+  private List<StageSlots.Grant> listOtherSlots(ScheduledJob excluded) {
+    List<StageSlots.Grant> grants = new ArrayList<>();
+    for (ScheduledJob other : scheduledJobs.values()) {
+      if (other.attempt != null && !other.equals(excluded)) {
+        grants.add(
+            other.attempt.mayWaitForHungFiles()
+                ? getGrant(other).withoutWideSlot()
+                : getGrant(other));
       }
     }
     return grants;

@@ -96,6 +96,7 @@ public final class StageAttempt {
   private BooleanSupplier hasStalled = () -> false;
   private Supplier<List<Member>> stuckNodes = List::of;
   private volatile JobRecord.@Nullable Progress latestProgress;
+  private volatile @Nullable TaskCoordinator runningCoordinator;
   private long artifactId;
 
   /** The committed stage whose workers run the open one, or 0. */
@@ -166,6 +167,14 @@ public final class StageAttempt {
 
   boolean hasStalled() {
     return hasStalled.getAsBoolean();
+  }
+
+  /** Returns whether the tasks of a job that accesses files have stopped making progress. */
+  boolean mayWaitForHungFiles() {
+    TaskCoordinator coordinator = runningCoordinator;
+    long progressedAtNanos = coordinator == null ? startNanos : coordinator.getProgressedAtNanos();
+    return request.kind().accessesFiles()
+        && context.getNanos() - progressedAtNanos > context.timings().getIdleTimeout().toNanos();
   }
 
   /** Returns the nodes whose stuck workers or spill files have ended the attempt. */
@@ -353,6 +362,7 @@ public final class StageAttempt {
   }
 
   private void finishTasks(TaskCoordinator coordinator, StageAssignment assignment) {
+    runningCoordinator = coordinator;
     try {
       TaskProgram program = callDriver(() -> services.driver().openTasks(assignment));
       progressSource = () -> Optional.of(program.describeProgress(coordinator.getFraction()));

@@ -39,6 +39,11 @@ final class StageSlots {
     boolean sharesMemory() {
       return memoryShare + guaranteedShare < demand.share();
     }
+
+    /** Returns this grant as one that takes the slot of a small stage, for {@link #hasFreeSlot}. */
+    Grant withoutWideSlot() {
+      return new Grant(request, isTaskStage, memoryShare, guaranteedShare, TaskDemand.NONE);
+    }
   }
 
   /**

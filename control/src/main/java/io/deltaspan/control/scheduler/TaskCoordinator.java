@@ -54,7 +54,7 @@ final class TaskCoordinator {
   private volatile double fraction;
   private int progress;
   private int partCountAtStart = -1;
-  private long progressedAtNanos;
+  private volatile long progressedAtNanos;
   private long busyAtNanos;
 
   /**
@@ -89,6 +89,10 @@ final class TaskCoordinator {
   /** Returns the time from {@code originNanos} to the latest report of progress. */
   Duration getDurableSince(long originNanos) {
     return Duration.ofNanos(progressedAtNanos - originNanos);
+  }
+
+  long getProgressedAtNanos() {
+    return progressedAtNanos;
   }
 
   boolean hasStalled() {
