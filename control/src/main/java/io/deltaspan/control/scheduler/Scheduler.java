@@ -417,7 +417,8 @@ public final class Scheduler {
     if (!scheduled.retryPolicy.isDue()) {
       return "the last attempt failed because " + scheduled.restartCause;
     }
-    if (!StageSlots.hasFreeSlot(job.request(), expectsTasks, scheduled.taskDemand, listOtherSlots(scheduled))) {
+    if (!StageSlots.hasFreeSlot(
+        job.request(), expectsTasks, scheduled.taskDemand, listOtherSlots(scheduled))) {
       return "other jobs of its priority have their turn";
     }
     return memoryIsClaimed
@@ -538,7 +539,10 @@ public final class Scheduler {
     others.remove(getGrant(scheduled));
     Optional<StageSlots.Grant> resized =
         StageSlots.grantTaskMemory(scheduled.request, demand, others)
-            .filter(_ -> StageSlots.hasFreeSlot(scheduled.request, true, demand, listOtherSlots(scheduled)))
+            .filter(
+                _ ->
+                    StageSlots.hasFreeSlot(
+                        scheduled.request, true, demand, listOtherSlots(scheduled)))
             .filter(
                 grant -> !memoryIsClaimed || (grant.memoryShare() == 0 && !grant.sharesMemory()));
     resized.ifPresent(grant -> scheduled.grant = grant);

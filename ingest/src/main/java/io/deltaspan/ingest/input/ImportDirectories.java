@@ -60,7 +60,8 @@ public final class ImportDirectories {
             .map(store -> ((LocalFileStore) store).root())
             .toList(),
         stores.stream().filter(S3FileStore.class::isInstance).map(S3FileStore.class::cast).toList(),
-        (_, _) -> false, new ShortFileCalls(CALL_TIMEOUT));
+        (_, _) -> false,
+        new ShortFileCalls(CALL_TIMEOUT));
   }
 
   /**
@@ -72,7 +73,10 @@ public final class ImportDirectories {
   }
 
   private ImportDirectories(
-      List<Path> directories, List<S3FileStore> objectStores, BiPredicate<Path, Path> isPrivate, ShortFileCalls calls) {
+      List<Path> directories,
+      List<S3FileStore> objectStores,
+      BiPredicate<Path, Path> isPrivate,
+      ShortFileCalls calls) {
     this.calls = calls;
     this.isPrivate = isPrivate;
     this.objectStores = objectStores;

@@ -37,7 +37,9 @@ record SourceFile(
   static List<SourceFile> listFiles(
       LoadRequest request, ImportDirectories importDirectories, ImportVersions versions) {
     List<SourceFile> files = new ArrayList<>();
-    PartFiles parts = new PartFiles(request.allowUncommittedFiles(), request.allPartitions(), importDirectories.openTree());
+    PartFiles parts =
+        new PartFiles(
+            request.allowUncommittedFiles(), request.allPartitions(), importDirectories.openTree());
     List<Path> namedFiles = new ArrayList<>();
     Map<Optional<Change>, List<Path>> pathsByChange = new LinkedHashMap<>();
     ImportedObjects objects = importDirectories.createObjectListing();

@@ -76,7 +76,8 @@ class HungImportTest {
     assertThat(hungCallCount).hasValue(1);
 
     ByteBuffer buffer = ByteBuffer.allocate(content.length).put(content, 0, 7);
-    new ImportedFile(SourceFile.listFiles(createRequest("healthy.csv"), imports).getFirst(), imports)
+    new ImportedFile(
+            SourceFile.listFiles(createRequest("healthy.csv"), imports).getFirst(), imports)
         .readFully(7, buffer);
     assertThat(buffer.array()).isEqualTo(content);
 

@@ -99,7 +99,10 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
     return Optional.ofNullable(manifest);
   }
 
-  /** Fails with {@code CONFLICT} if files other than this export's, or their deletion, block its name. */
+  /**
+   * Fails with {@code CONFLICT} if files other than this export's, or their deletion, block its
+   * name.
+   */
   void requireUnusedName() throws IOException {
     new NameClaims(store).revokeAbandonedClaims(name);
     Revocation.requireNoneStalled(store, name);

@@ -146,7 +146,8 @@ record NameClaims(FileStore store) {
         throw new DeltaspanException(
             isOuter ? ErrorCode.UNAVAILABLE : ErrorCode.CONFLICT,
             "another export is being published %s %s; choose another name"
-                .formatted(isSameName ? "as" : isOuter ? "inside" : "around", store.getLocation(name)));
+                .formatted(
+                    isSameName ? "as" : isOuter ? "inside" : "around", store.getLocation(name)));
       }
     }
   }

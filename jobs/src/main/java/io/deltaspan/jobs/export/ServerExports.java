@@ -308,7 +308,8 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
     }
   }
 
-  private void cancelJobAndDeleteParts(String name, String startedAt, Identity identity) throws IOException {
+  private void cancelJobAndDeleteParts(String name, String startedAt, Identity identity)
+      throws IOException {
     for (JobStatus job : listJobs()) {
       if (job.hasDestination(name) && startedAt.equals(formatStartTime(job))) {
         identity.checkOwner("the export " + name, job::user);
