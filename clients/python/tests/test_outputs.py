@@ -9,12 +9,14 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from conftest import LAUNCHER
 
 import deltaspan
+from deltaspan.outputs import write_fully
 
 CONTENT = "edge_id,source,target,weight\n0,1,2,5\n"
 EXPORT_SCRIPT = """
@@ -164,3 +166,10 @@ def test_syncs_the_directory_after_the_rename(forest, tmp_path, monkeypatch):
     forest.select_rows().export_file(path)
 
     assert directory_listings == [[path]]
+
+
+def test_takes_no_boolean_for_a_count_of_written_bytes():
+    pieces = []
+    sink = SimpleNamespace(write=lambda piece: pieces.append(bytes(piece)) is None)
+    write_fully(sink, b"rows")
+    assert pieces == [b"rows"]

@@ -45,7 +45,10 @@ def test_pairs_may_be_tuples_or_any_table(result):
     columns = {"source": ["b", "a", "a", "a"], "vertex": ["a", "c", "c", "a"]}
     tuples = zip(*columns.values(), strict=True)
     series = pd.Series(zip(*columns.values(), strict=True))
-    for pairs in (tuples, series, pd.DataFrame(columns), pl.DataFrame(columns), pa.table(columns)):
+    frame = pd.DataFrame(columns)
+    row_series = (row for _, row in frame.iterrows())
+    tables = (frame, frame.assign(dtype="truck"), pl.DataFrame(columns), pa.table(columns))
+    for pairs in (tuples, series, row_series, frame.to_records(index=False), *tables):
         rows = result.select_rows(pairs=pairs, sum_attributes=["km", "distance"]).to_arrow()
         assert rows.column_names == ["source", "vertex", "distance", "km", "distance_sum"]
         assert sorted(list_rows(rows)) == [

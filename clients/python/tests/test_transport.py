@@ -366,3 +366,9 @@ def test_refuses_export_name_of_unsupported_format(server, tmp_path):
     with pytest.raises(deltaspan.InvalidInputError, match="uncompressed CSV"):
         create_result(server).select_rows().export_file(tmp_path / "rows.csv.gz")
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("key", ["Łódź", "a\nb"])
+def test_refuses_an_idempotency_key_that_no_header_can_hold(key):
+    with pytest.raises(deltaspan.InvalidInputError, match="idempotency_key"):
+        create_post("/v1/jobs/mst", {}, key)

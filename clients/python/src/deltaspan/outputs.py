@@ -49,7 +49,7 @@ def write_fully(file: IO[bytes], content: bytes | memoryview) -> None:
     remaining = content
     while len(remaining) > 0:
         written_size: int | None = file.write(remaining)
-        if written_size is None and not isinstance(file, io.RawIOBase):
+        if isinstance(written_size, bool | None) and not isinstance(file, io.RawIOBase):
             return  # Some file-like objects, such as those of paramiko, return no count.
         if not written_size:
             raise BlockingIOError(errno.EAGAIN, "file accepts no more bytes; pass a blocking file")

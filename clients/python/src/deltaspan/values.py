@@ -58,7 +58,8 @@ def format_ids(parameter: str, vertex_ids: VertexIds) -> list[str]:
 
 def format_pairs(pairs: Any) -> dict[str, list[str]]:
     """Accepts a table with the columns ``source`` and ``vertex``, or an iterable of pairs."""
-    is_column = hasattr(pairs, "dtype") or isinstance(pairs, pa.ChunkedArray)
+    # A DataFrame has its columns as attributes, so only the type tells.
+    is_column = hasattr(type(pairs), "dtype") or isinstance(pairs, pa.ChunkedArray)
     if hasattr(pairs, "__arrow_c_stream__") and not is_column:
         table = pairs if isinstance(pairs, pd.DataFrame) else pa.table(pairs)
         names = list(table.columns if isinstance(table, pd.DataFrame) else table.column_names)
@@ -69,6 +70,7 @@ def format_pairs(pairs: Any) -> dict[str, list[str]]:
         sources, vertices = table["source"], table["vertex"]
     else:
         rows = list(pairs) if isinstance(pairs, Iterable) else [pairs]
+        rows = [row.tolist() if isinstance(row, np.void | pd.Series) else row for row in rows]
         if not all(map(_is_pair, rows)):
             raise InvalidInputError("pairs must be a table, or an iterable of (source, vertex)")
         sources, vertices = [row[0] for row in rows], [row[1] for row in rows]
