@@ -1,5 +1,7 @@
 package io.deltaspan.server.http;
 
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
 import io.deltaspan.common.PeriodicTask;
 import io.deltaspan.transport.connection.EventLoops;
 import io.deltaspan.transport.tls.ClusterCredentials;
@@ -84,11 +86,12 @@ public final class HttpListener implements AutoCloseable {
     this.server = server;
     SslContext tlsContext =
         tlsCredentials == null ? null : TlsContexts.createHttpsContext(tlsCredentials);
-    loops = EventLoops.createGroup("http-io", limits.ioThreadCount());
+    // Netty's epoll handler unregisters a half-closed socket, and then fails to wait for it.
+    loops = EventLoops.createGroup("http-io", limits.ioThreadCount(), NioIoHandler.newFactory());
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loops)
-            .channel(EventLoops.getListenerType())
+            .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)

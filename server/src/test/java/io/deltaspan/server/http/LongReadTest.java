@@ -1,5 +1,7 @@
 package io.deltaspan.server.http;
 
+import java.util.concurrent.locks.LockSupport;
+import io.deltaspan.api.BodyLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.ResponseEvent;
@@ -55,6 +57,8 @@ class LongReadTest {
             new ApiServer(
                 List.of(
                     route,
+                    Route.declarePublic("POST /count", "", "")
+                        .serveBytes(BodyLimit.FILES, LongReadTest::countBodyBytes),
                     Route.declarePublic("GET /change", "", "")
                         .withHeartbeats()
                         .serve(this::awaitResponse)),
@@ -75,6 +79,12 @@ class LongReadTest {
     } finally {
       wasInterrupted.complete(Thread.currentThread().isInterrupted());
     }
+  }
+
+  /** Starts to read once the connection's queue is full and the client has closed its output. */
+  private static Object countBodyBytes(ApiRequest request) throws IOException {
+    LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+    return "read " + request.getBody().readAllBytes().length + " ".repeat(16 << 20);
   }
 
   @AfterEach
@@ -188,6 +198,19 @@ class LongReadTest {
     assertThat(readAll())
         .contains("HTTP/1.1 500")
         .endsWith("\r\n\r\n{\"code\":\"DATA_LOST\",\"message\":\"no copy\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6_000, 300_000, 600_000})
+  void readsTheWholeBodyOfAClientThatHasClosedItsOutput(int sizeBytes) throws Exception {
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort()));
+    String head = "POST /count HTTP/1.1\r\nContent-Length: %d\r\n\r\n".formatted(sizeBytes);
+    socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
+    socket.getOutputStream().write(new byte[sizeBytes]);
+    socket.shutdownOutput();
+    String text = readAll();
+    assertThat(text.substring(0, Math.min(text.length(), 1000))).contains("read " + sizeBytes);
+    assertThat(text.endsWith(LAST_CHUNK)).as("the response is complete").isTrue();
   }
 
   @ParameterizedTest
