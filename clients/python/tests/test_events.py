@@ -60,6 +60,13 @@ def test_repeats_request_after_late_transient_error(server, caplog, is_streamed,
     assert caplog.messages.count("skipped") == is_streamed
 
 
+def test_reads_events_whose_content_type_has_a_parameter(server):
+    media_type = bodies.EVENTS_TYPE.encode()
+    response = WHOLE.replace(media_type, media_type + b"; charset=utf-8", 1)
+    is_identical = fetch_content(create_client(server, response), False) == FIRST_PART + b"end"
+    assert is_identical
+
+
 def test_keeps_code_of_late_error(server, tmp_path):
     result = create_result(server, format_failure("DATA_LOST"), WHOLE)
     with pytest.raises(deltaspan.DataLostError, match="late"):
@@ -74,16 +81,17 @@ def test_stops_at_second_exhausted_heap(server, is_streamed):
 
 
 @pytest.mark.parametrize(
-    ("failure", "attempt_seconds", "failure_count", "succeeds"),
+    ("failures", "attempt_seconds", "succeeds"),
     [
-        (b"", 25, 6, True),
-        (b"", 25, 20, False),
-        (format_error(503, "UNAVAILABLE"), 70, 3, True),
-        (format_error(503, "UNAVAILABLE"), 25, 6, False),
+        ([b""] * 6, 25, True),
+        ([b""] * 20, 25, False),
+        ([b"", format_error(503, "UNAVAILABLE"), b""], 70, True),
+        ([format_error(503, "UNAVAILABLE")] * 3, 70, False),
+        ([format_error(503, "UNAVAILABLE")] * 6, 25, False),
     ],
 )
 def test_counts_only_an_outage_against_the_retry_timeout(
-    server, monkeypatch, failure, attempt_seconds, failure_count, succeeds
+    server, monkeypatch, failures, attempt_seconds, succeeds
 ):
     clock = SimpleNamespace(now=0, monotonic=lambda: clock.now, sleep=lambda _: None)
 
@@ -94,7 +102,7 @@ def test_counts_only_an_outage_against_the_retry_timeout(
     monkeypatch.setattr("deltaspan.transport.time", clock)
     monkeypatch.setattr(ScriptedHandler, "do_POST", answer_late)
     server.health = {"request_active": True}
-    client = create_client(server, *[failure] * failure_count, WHOLE)
+    client = create_client(server, *failures, WHOLE)
     with nullcontext() if succeeds else pytest.raises(deltaspan.UnavailableError):
         assert fetch_content(client, False).endswith(b"end")
 

@@ -44,7 +44,9 @@ class ResponseBody:
         self._response = response
         self._on_receive = on_receive
         self._on_progress = on_progress
-        self._has_events = response.headers.get("Content-Type") == EVENTS_TYPE
+        # A proxy may add a parameter, such as a charset.
+        media_type = response.headers.get("Content-Type", "").partition(";")[0]
+        self._has_events = media_type.strip().lower() == EVENTS_TYPE
         self._pending = b""
         self._remaining_size = 0
         self._is_last_part = False

@@ -4,6 +4,7 @@ import json
 import logging
 import math
 import random
+import re
 import ssl
 import threading
 import time
@@ -94,6 +95,10 @@ def create_post(
 ) -> Request:
     headers = {"Content-Type": "application/json"}
     if idempotency_key is not None:
+        if re.search(r"[^\t\x20-\xff]", idempotency_key):
+            raise InvalidInputError(
+                f"idempotency_key must be one line of Latin-1 characters, not {idempotency_key!r}"
+            )
         headers["Idempotency-Key"] = idempotency_key
     fields = {name: value for name, value in body.items() if value is not None}
     content = json.dumps(fields, default=_convert_scalar).encode()
@@ -118,6 +123,7 @@ class _Attempts:
     busy_count: int = 0
     heap_exhaustion_count: int = 0
     restart_count: int = 0
+    has_slow_refusal: bool = False
     send_time: float = math.inf
     addresses_in_round: set[str] = field(default_factory=set)
     may_have_executed: bool = False
@@ -138,10 +144,16 @@ class _Attempts:
                 " at once, or raise the memory per node"
             ) from None
 
-    def record_duration(self, max_outage_seconds: float) -> None:
-        """An attempt that outlasts any during an outage shows that an earlier one had ended."""
-        is_long = time.monotonic() - self.send_time > max_outage_seconds
-        if is_long and self.restart_count < _MAX_UNTIMED_REPETITIONS:
+    def record_duration(self, max_outage_seconds: float, is_refusal: bool = False) -> None:
+        """An attempt that outlasts any during an outage shows that an earlier one had ended.
+
+        A second slow refusal rather means that the nodes wait for something until their timeout.
+        """
+        if time.monotonic() - self.send_time <= max_outage_seconds:
+            return
+        is_repeated_refusal = is_refusal and self.has_slow_refusal
+        self.has_slow_refusal |= is_refusal
+        if not is_repeated_refusal and self.restart_count < _MAX_UNTIMED_REPETITIONS:
             self.restart_count += 1
             self.first_failure_time = None
 
@@ -307,7 +319,7 @@ class Transport:
             attempts.may_have_executed = True
             attempts.node_error = f"the cluster is unavailable: {error.message}"
             if not attempts.extend_lifetime(error):
-                attempts.record_duration(_MAX_REFUSAL_SECONDS)
+                attempts.record_duration(_MAX_REFUSAL_SECONDS, is_refusal=True)
                 self._record_failure(attempts, address, attempts.node_error)
         else:
             raise create_error(error.code, error.message) from None

@@ -31,6 +31,7 @@ final class FailedAttempts {
   private long firstBusyNanos;
   private int heapExhaustionCount;
   private int restartCount;
+  private boolean hasSlowRefusal;
 
   /** Throws {@code INSUFFICIENT_CAPACITY} once the call must not endanger further nodes. */
   void recordHeapExhaustion() {
@@ -42,11 +43,15 @@ final class FailedAttempts {
     }
   }
 
-  /** Records that a node has worked on the call for long, so that an earlier outage had ended. */
-  void recordLongAttempt() {
-    if (restartCount++ < MAX_RESTART_COUNT) {
+  /**
+   * Records that a node has worked on the call for long, so that an earlier outage had ended. A
+   * second slow refusal rather means that the nodes wait for something until their own timeout.
+   */
+  void recordLongAttempt(boolean isRefusal) {
+    if (!(isRefusal && hasSlowRefusal) && restartCount++ < MAX_RESTART_COUNT) {
       firstFailureNanos = null;
     }
+    hasSlowRefusal |= isRefusal;
   }
 
   /** Returns whether less than {@code timeout} has passed since the first refusal as busy. */

@@ -109,6 +109,7 @@ final class FailoverTransport {
             !hasReachedCluster && shortAttemptCount-- > 0 ? FIRST_CONTACT_TIMEOUT : probeTimeout;
         long startNanos = System.nanoTime();
         Duration maxOutageDuration = MAX_REFUSAL_DURATION;
+        boolean isRefusal = true;
         try {
           Long leaderMillis =
               call.changesCatalog() ? connector.fetchLeaderMillis(address, contactTimeout) : null;
@@ -160,6 +161,7 @@ final class FailoverTransport {
           attempts.recordNodeError(failure);
         } catch (IOException failure) {
           attempts.recordNetworkError(address, failure);
+          isRefusal = false;
           // A silent node is left after one probe, whose connection and response each time out.
           maxOutageDuration =
               failure instanceof NodeConnector.LateResponseException
@@ -168,7 +170,7 @@ final class FailoverTransport {
         }
         if (call.allowsDuplicate()
             && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(maxOutageDuration) > 0) {
-          attempts.recordLongAttempt();
+          attempts.recordLongAttempt(isRefusal);
         }
         failureNanosByAddress.put(address, System.nanoTime());
         mayHaveRoom |= preferredAddresses.contains(address);

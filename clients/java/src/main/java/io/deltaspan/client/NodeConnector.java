@@ -320,7 +320,9 @@ final class NodeConnector {
           : new IOException("the response has no Content-Length, so it may have been cut off");
     }
     try (InputStream input = detector.monitorStream(connection.getInputStream())) {
-      if (ResponseEvent.CONTENT_TYPE.equals(connection.getContentType())) {
+      // A proxy may add a parameter, such as a charset.
+      String mediaType = String.valueOf(connection.getContentType()).split(";", 2)[0].strip();
+      if (ResponseEvent.CONTENT_TYPE.equalsIgnoreCase(mediaType)) {
         return EventInputStream.readResponse(input, call.responseReader());
       }
       long sizeBytes = connection.getContentLengthLong();

@@ -31,12 +31,14 @@ class ResponseEventsTest {
   private final AtomicInteger requestCount = new AtomicInteger();
   private final List<String> reports = new CopyOnWriteArrayList<>();
 
+  private String contentType = ResponseEvent.CONTENT_TYPE;
+
   private OutputStream startEvents(HttpExchange exchange) throws IOException {
     requestCount.incrementAndGet();
     assertThat(exchange.getRequestHeaders().getFirst("Accept"))
         .contains(ResponseEvent.CONTENT_TYPE);
     exchange.getRequestBody().readAllBytes();
-    exchange.getResponseHeaders().set("Content-Type", ResponseEvent.CONTENT_TYPE);
+    exchange.getResponseHeaders().set("Content-Type", contentType);
     exchange.sendResponseHeaders(200, 0);
     OutputStream output = exchange.getResponseBody();
     output.write(ResponseEvent.ofProgress(0.5).encodeLine());
@@ -161,6 +163,31 @@ class ResponseEventsTest {
       HttpCall<byte[]> call = HttpCall.createEmpty("GET", "/v1/plan");
       assertThat(new FailoverTransport(config, Duration.ofSeconds(10), "user").send(call))
           .hasSize(4);
+    }
+  }
+
+  @Test
+  void restartsTheRetryTimeoutOnlyAtTheFirstSlowRefusal() throws InterruptedException {
+    FailedAttempts attempts = new FailedAttempts();
+    Duration timeout = Duration.ofMillis(1);
+    attempts.recordLongAttempt(true);
+    assertThat(attempts.hasLasted(Duration.ofMinutes(1))).isFalse();
+    Thread.sleep(timeout.multipliedBy(2));
+    attempts.recordLongAttempt(true);
+    assertThat(attempts.hasLasted(timeout)).isTrue();
+  }
+
+  @Test
+  void readsEventsWhoseContentTypeHasAParameter() throws IOException {
+    contentType += "; charset=utf-8";
+    StubNode.Handler handler =
+        exchange -> {
+          try (OutputStream output = startEvents(exchange)) {
+            writeLastPart(output);
+          }
+        };
+    try (StubNode node = new StubNode(handler)) {
+      assertThat(exportFlows(node)).isEqualTo("a\nb\n");
     }
   }
 

@@ -1,9 +1,8 @@
 package io.deltaspan.server.http;
 
-import java.util.concurrent.locks.LockSupport;
-import io.deltaspan.api.BodyLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.ResponseEvent;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -24,6 +23,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

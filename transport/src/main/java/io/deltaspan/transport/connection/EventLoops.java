@@ -40,7 +40,8 @@ public final class EventLoops {
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  public static EventLoopGroup createGroup(String name, int threadCount, IoHandlerFactory handlerFactory) {
+  public static EventLoopGroup createGroup(
+      String name, int threadCount, IoHandlerFactory handlerFactory) {
     return new MultiThreadIoEventLoopGroup(
         threadCount, new DefaultThreadFactory(name, true), handlerFactory) {
       @Override
