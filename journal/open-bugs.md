@@ -16,6 +16,7 @@ so some show the cause instead of the symptom. The linked entry says what was tr
 | [A stage that is longer than the time between faults](bugs/stage-longer-than-faults.md) | `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` | Planted faults |
 | [Slow near the least memory](bugs/cell-decoded-per-source.md) | `SmallHeapTest.keepsItsBatchCountNearTheLeastMemory` | The number of waves |
 | [One source waits beside a large stage](bugs/waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStageOfAnotherSnapshot` | Planted shares |
+| [Demands take more memory than documented](bugs/route-limits-below-documented.md) | `BoundedRoutesTest.sumsFlowsOfManyDistinctVerticesWithinTheDocumentedMemory` | Distinct ids only |
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
 
 ## Without a test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.Job;
 import io.deltaspan.common.Json;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -129,6 +130,18 @@ class BoundedRoutesTest {
         .requireFailure(3, "the 450000 rows of a route", "MiB");
     runFlows(job, writeDemands(Stream.of("0,450000")))
         .requireFailure(3, "a route has more than", "MiB");
+  }
+
+  /** By the manual, these take 38 of the 51 MiB. */
+  @Test
+  @ExpectedFailure("the exit code of the flows")
+  void sumsFlowsOfManyDistinctVerticesWithinTheDocumentedMemory() {
+    int leafCount = 300_000;
+    Job job =
+        runSearch(
+            IntStream.rangeClosed(1, leafCount).mapToObj(leaf -> "0," + leaf + ",1"), Stream.of(0));
+    Path demands = writeDemands(IntStream.rangeClosed(1, leafCount).mapToObj(leaf -> "0," + leaf));
+    assertThat(runFlows(job, demands).exitCode()).as("the exit code of the flows").isZero();
   }
 
   @Test
