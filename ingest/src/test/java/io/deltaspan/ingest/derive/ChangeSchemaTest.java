@@ -210,14 +210,14 @@ class ChangeSchemaTest {
     script.assertOutcome(base, "update edge_id,reverse_weight 0,7", "0:1>2:5/7");
   }
 
-  @Test
-  void skipsTheDefaultHeaderOfEveryTable() {
+  @ParameterizedTest
+  @ValueSource(strings = {"0\n1\n", "1 # bridge\n2\n"})
+  void refusesToSkipARemovedIdForTheHeaderOfAnotherTable(String removedIds) {
     StoredSnapshot base = new ChangeScript(directory).loadTable("1,2,5 2,3,6 3,4,7");
     Map<Change, String> changes =
-        Map.of(Change.REMOVE_EDGES, "0\n1\n", Change.UPDATE_WEIGHTS, "0,1\n0,9\n");
-    assertThat(base.deriveText(changes, Map.of("skip_lines", 1), 1 << 30).readRows().values())
-        .map(StoredSnapshot.Row::weight)
-        .containsExactly("9", "7");
+        Map.of(Change.REMOVE_EDGES, removedIds, Change.UPDATE_WEIGHTS, "0,1\n0,9\n");
+    assertThatThrownBy(() -> base.deriveText(changes, Map.of("skip_lines", 1), 1 << 30))
+        .hasMessageContaining("line 1: the line may be a row");
   }
 
   @Test

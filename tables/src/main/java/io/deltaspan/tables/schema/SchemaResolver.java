@@ -4,10 +4,12 @@ import static io.deltaspan.tables.schema.FileLayout.UNDECLARED;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.tables.schema.FileLayout.Dialect;
+import io.deltaspan.tables.text.ChunkParser;
 import io.deltaspan.tables.values.InvalidRowException;
 import io.deltaspan.tables.values.Lines;
 import io.deltaspan.tables.values.NumberParser;
 import io.deltaspan.tables.values.Separator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,19 +70,65 @@ public record SchemaResolver(
         isSkipShared
             && skipLineCount > 0
             && !columns.getOption().isOrdered()
-            && !describesItself(fileName, bytes, skipLineCount)
-            && describesItself(fileName, bytes, 0);
-    return keepsHeader
-        ? detectLayout(fileName, bytes, 0)
-            .withNote(new InputNote(InputNote.Kind.KEPT_HEADER, 0, 0, ""))
-        : detectLayout(fileName, bytes, skipLineCount);
+            && (describesItself(fileName, bytes, skipLineCount)
+                ? repeatsSkippedHeader(fileName, bytes)
+                : describesItself(fileName, bytes, 0));
+    if (keepsHeader) {
+      return detectLayout(fileName, bytes, 0)
+          .withNote(new InputNote(InputNote.Kind.KEPT_HEADER, 0, 0, ""));
+    }
+    FileLayout layout = detectLayout(fileName, bytes, skipLineCount);
+    if (skipLineCount == 0
+        || layout.hasOwnHeader()
+        || layout.findNote(InputNote.Kind.SKIPPED_ROW).isPresent()) {
+      return layout;
+    }
+    // Rows follow titles, so if any row was skipped, the last skipped line is one.
+    return readHead(fileName, bytes, skipLineCount).getSkippedLines().reversed().stream()
+        .filter(HeadLine::hasContent)
+        .findFirst()
+        .filter(line -> parsesAsRow(fileName, bytes, line))
+        .map(line -> layout.withNote(InputNote.create(InputNote.Kind.SKIPPED_ROW, line)))
+        .orElse(layout);
+  }
+
+  /** Returns whether {@code line} would be read as a row if only the lines above were skipped. */
+  private boolean parsesAsRow(String fileName, byte[] bytes, HeadLine line) {
+    try {
+      FileLayout layout = detectLayout(fileName, bytes, line.index());
+      byte[] text = Arrays.copyOfRange(bytes, line.startOffset(), line.endOffset());
+      return layout.dataOffset() <= line.startOffset()
+          && new ChunkParser(text, true, layout, columns.getValues()).parseChunk().getRowCount()
+              > 0;
+    } catch (DeltaspanException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether the header after the skipped lines only repeats one among them. */
+  private boolean repeatsSkippedHeader(String fileName, byte[] bytes) {
+    try {
+      Optional<HeadRecord> later = findCertainHeader(fileName, bytes, skipLineCount);
+      return later.isPresent()
+          && findCertainHeader(fileName, bytes, 0)
+              .filter(first -> first.line().index() < skipLineCount)
+              .filter(first -> ColumnNames.repeatsHeader(later.get().fields(), first.fields()))
+              .isPresent();
+    } catch (DeltaspanException _) {
+      return false;
+    }
+  }
+
+  private Optional<HeadRecord> findCertainHeader(
+      String fileName, byte[] bytes, int skippedLineCount) {
+    return new TableDetector(readHead(fileName, bytes, skippedLineCount), columns)
+        .findCertainHeader();
   }
 
   /** Returns whether the lines after the skipped ones state their format or their columns. */
   private boolean describesItself(String fileName, byte[] bytes, int skippedLineCount) {
     try {
-      if (new TableDetector(readHead(fileName, bytes, skippedLineCount), columns)
-          .hasCertainHeader()) {
+      if (findCertainHeader(fileName, bytes, skippedLineCount).isPresent()) {
         return true;
       }
       // The header may also be in a comment.

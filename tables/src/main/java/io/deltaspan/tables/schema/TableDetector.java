@@ -60,23 +60,22 @@ final class TableDetector {
         .orElseGet(() -> startWithoutKnownHeader(records));
   }
 
-  /** Returns whether a record names the required columns. A plural such as Depots is a title. */
-  boolean hasCertainHeader() {
+  /** Finds a record that names the required columns. A plural such as Depots is a title. */
+  Optional<HeadRecord> findCertainHeader() {
     return findRecord(
-            0,
-            record ->
-                columns.recognizesHeader(record, isFirst(record))
-                    && (record.countValues() > 1
-                        || !ColumnNames.matchesName(ColumnNames.PLURAL, record.line().text())))
-        .isPresent();
+        0,
+        record ->
+            columns.recognizesHeader(record, isFirst(record))
+                && (record.countValues() > 1
+                    || !ColumnNames.matchesName(ColumnNames.PLURAL, record.line().text())));
   }
 
-  /** Returns a note on the first line that the user skips although it fits the rows below it. */
+  /** Returns a note on the last line that the user skips although it fits the rows below it. */
   Optional<InputNote> findSkippedRow(ResolvedTable resolved) {
     List<ColumnRole> roles = resolved.columns().roles();
     Optional<HeadRecord> firstRow = resolved.table().getFirstRows().stream().findFirst();
     long minIntegerCount = firstRow.map(row -> countIntegerIds(row, roles)).orElse(0L);
-    return head.getSkippedLines().stream()
+    return head.getSkippedLines().reversed().stream()
         .filter(HeadLine::hasContent)
         .map(
             line ->

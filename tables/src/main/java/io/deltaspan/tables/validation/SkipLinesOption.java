@@ -8,9 +8,7 @@ import io.deltaspan.tables.schema.InputNote;
 import io.deltaspan.tables.schema.SchemaResolver;
 import io.deltaspan.tables.values.InvalidRowException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,19 +16,13 @@ import org.jspecify.annotations.Nullable;
  * above one of them must not cost another its first rows.
  */
 public final class SkipLinesOption {
-  /** The header that pandas writes above unnamed columns. */
-  private static final Pattern DEFAULT_HEADER = Pattern.compile("\\W?0(\\W1(\\W2(\\W[0-9]+)*)?)?");
-
-  /** Files agree if they are parts of one table, or all start with the header of pandas. */
-  private record SkippedRow(String location, int tableIndex, boolean isDefaultHeader) {
-    boolean agreesWith(SkippedRow other) {
-      return tableIndex == other.tableIndex || (isDefaultHeader && other.isDefaultHeader);
-    }
-  }
+  /** Two skipped rows are equal, and so a header, if the parts of one table have the same line. */
+  private record SkippedRow(int tableIndex, InputNote line) {}
 
   private final int lineCount;
   private final boolean isShared;
   private @Nullable SkippedRow firstSkippedRow;
+  private String firstLocation = "";
 
   /** A file with titles, or with other skipped lines than those of {@link #firstSkippedRow}. */
   private @Nullable String otherFileName;
@@ -63,14 +55,7 @@ public final class SkipLinesOption {
     for (ParsedTable.Part part : parts) {
       FileLayout layout = part.layout();
       Optional<SkippedRow> row =
-          layout
-              .findNote(InputNote.Kind.SKIPPED_ROW)
-              .map(
-                  note ->
-                      new SkippedRow(
-                          InvalidRowException.describeLine(part.name(), note.lineIndex() + 1L),
-                          tableCount,
-                          DEFAULT_HEADER.matcher(note.text()).matches()));
+          layout.findNote(InputNote.Kind.SKIPPED_ROW).map(note -> new SkippedRow(tableCount, note));
       // The option is not meant for blank lines, or for a header that the table needs.
       boolean isAffected =
           layout
@@ -81,9 +66,9 @@ public final class SkipLinesOption {
                   && !layout.kind().needsHeader());
       if (row.isPresent() && firstSkippedRow == null) {
         firstSkippedRow = row.get();
-      } else if (isAffected
-          && row.filter(each -> each.agreesWith(Objects.requireNonNull(firstSkippedRow)))
-              .isEmpty()) {
+        firstLocation =
+            InvalidRowException.describeLine(part.name(), row.get().line().lineIndex() + 1L);
+      } else if (isAffected && (row.isEmpty() || !row.get().equals(firstSkippedRow))) {
         otherFileName = part.name();
       }
     }
@@ -91,7 +76,7 @@ public final class SkipLinesOption {
     if (firstSkippedRow != null && otherFileName != null) {
       throw createError(
           "%s: the line may be a row, and --skip-lines %d, which applies to every file, may be meant only for %s; start this file with a header that names its columns, or delete the lines to skip and omit the option"
-              .formatted(firstSkippedRow.location(), lineCount, otherFileName));
+              .formatted(firstLocation, lineCount, otherFileName));
     }
   }
 }
