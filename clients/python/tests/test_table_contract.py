@@ -166,3 +166,18 @@ def test_snap_keeps_the_types_of_parquet_columns(cluster, base, tmp_path, writer
     assert ",2026-05-01,2026-05-01T12:30:00Z," in cluster.run_command(
         "snap", base.snapshot, path, "--output=-"
     )
+
+
+def test_snap_writes_durations_as_seconds_and_int96_as_timestamps(cluster, base, tmp_path):
+    points = pa.table(
+        {
+            "lon": [1.0],
+            "lat": [48.0],
+            "wait": pa.array([90_500], pa.duration("ms")),
+            "time": [datetime.datetime(2026, 5, 1, 12, 30)],
+        }
+    )
+    path = tmp_path / "points.parquet"
+    pq.write_table(points, path, use_deprecated_int96_timestamps=True)
+    output = cluster.run_command("snap", base.snapshot, path, "--output=-")
+    assert "1.0,48.0,90.5,2026-05-01T12:30:00,1," in output

@@ -61,6 +61,12 @@ final class SnapCommand extends BaseCommand implements Runnable {
   @Option(names = "--skip-lines", paramLabel = "N", description = "Skip the first N lines of FILE.")
   int skipLineCount;
 
+  @Option(
+      names = "--decimal-separator",
+      paramLabel = ".|,",
+      description = "Whether a column of text has 1.250 for 1.25 or, with ',', for 1250.")
+  @Nullable String decimalSeparator;
+
   @Option(names = "--keep-totals", description = "Read a row that is labelled like a total.")
   boolean keepTotals;
 
@@ -85,6 +91,7 @@ final class SnapCommand extends BaseCommand implements Runnable {
         new PointTable(
             file,
             columns,
+            decimalSeparator,
             TableOptions.create(skipLineCount, keepTotals, allowMissingNewline),
             format);
     DeltaspanClient client = createClient();

@@ -20,15 +20,18 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.JulianFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
@@ -128,12 +131,23 @@ final class ParquetColumnReader {
   private static boolean isTemporal(ColumnSchema schema) {
     return schema.maxRepetitionLevel() == 0
         && (schema.logicalType() instanceof LogicalType.DateType
+            || schema.type() == PhysicalType.INT96
             || (schema.logicalType() instanceof LogicalType.TimestampType
                 && schema.type() == PhysicalType.INT64));
   }
 
   /** Returns a date or a timestamp in the form of ISO 8601. */
   private static String formatTime(ColumnSchema schema, ColumnReader values, int index) {
+    if (schema.type() == PhysicalType.INT96) {
+      // Spark's timestamps are the nanoseconds of the day and the Julian day, without a zone.
+      ByteBuffer bits =
+          ByteBuffer.wrap(values.getBinaryValues().getBinary(index)).order(ByteOrder.LITTLE_ENDIAN);
+      return DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
+          LocalDate.EPOCH
+              .with(JulianFields.JULIAN_DAY, bits.getInt(Long.BYTES))
+              .atStartOfDay()
+              .plusNanos(bits.getLong(0)));
+    }
     if (!(schema.logicalType() instanceof LogicalType.TimestampType type)) {
       return LocalDate.ofEpochDay(values.getInts()[index]).toString();
     }
@@ -144,12 +158,26 @@ final class ParquetColumnReader {
         : DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time.atOffset(ZoneOffset.UTC));
   }
 
-  /** Returns all values of a column that {@link #hasTextForm}; a null is empty. */
-  static List<String> readTexts(ColumnSchema schema, ColumnReader values) throws IOException {
+  /** Returns the first values of a column that {@link #hasTextForm}; a null is empty. */
+  static List<String> readTexts(
+      ColumnSchema schema, ColumnReader values, ParquetMetadata metadata, int rowCount)
+      throws IOException {
+    OptionalInt durationScale =
+        schema.type() == PhysicalType.INT64
+            ? metadata.findDurationScale(schema.fieldPath().elements())
+            : OptionalInt.empty();
     List<String> texts = new ArrayList<>();
-    while (values.nextBatch()) {
-      for (int index = 0; index < values.getValueCount(); index++) {
-        texts.add(values.getLeafValidity().isNull(index) ? "" : formatValue(schema, values, index));
+    while (texts.size() < rowCount && values.nextBatch()) {
+      for (int index = 0; index < values.getValueCount() && texts.size() < rowCount; index++) {
+        if (values.getLeafValidity().isNull(index)) {
+          texts.add("");
+        } else if (durationScale.isPresent()) {
+          BigDecimal seconds =
+              BigDecimal.valueOf(values.getLongs()[index], durationScale.getAsInt());
+          texts.add(seconds.stripTrailingZeros().toPlainString());
+        } else {
+          texts.add(formatValue(schema, values, index));
+        }
       }
     }
     return texts;

@@ -563,14 +563,18 @@ public final class ParquetReader implements AutoCloseable {
                         validateStorage(index, "column");
                         List<String> texts = new ArrayList<>();
                         for (Slice slice : listSlices(MAX_GROUP_ROW_COUNT)) {
-                          texts.addAll(
-                              readChunk(
-                                  slice,
-                                  index,
-                                  values -> ParquetColumnReader.readTexts(schema, values)));
+                          texts.addAll(readSliceTexts(slice, index));
                         }
                         return texts;
                       }));
+    }
+
+    private List<String> readSliceTexts(Slice slice, int index) {
+      return readChunk(
+          slice,
+          index,
+          values ->
+              ParquetColumnReader.readTexts(getSchema(index), values, metadata, slice.rowCount()));
     }
 
     private Optional<ColumnSchema> findSchema(int index) {

@@ -52,7 +52,7 @@ public record IdList(List<String> ids, List<String> notes) {
                     .forEach(
                         value ->
                             ids.add(
-                                decodeId(chunk.getEndpoints(), value, layout, SOURCE, columns))));
+                                decodeId(chunk.getEndpoints(), value, layout, columns))));
     for (Path part : parts) {
       int earlierCount = ids.size();
       FileLayout layout = reader.readPart(part);
@@ -96,12 +96,11 @@ public record IdList(List<String> ids, List<String> notes) {
     }
   }
 
-  /** Returns the id that {@code value}, of the column of {@code role}, stands for. */
+  /** Returns the id that {@code value} stands for. */
   static String decodeId(
       EndpointColumns endpoints,
       long value,
       FileLayout layout,
-      ColumnRole role,
       ColumnResolver columns) {
     String written = endpoints.formatId(value);
     // An integer in plain digits is stored as itself.
@@ -110,8 +109,8 @@ public record IdList(List<String> ids, List<String> notes) {
     }
     if (SnapOutput.isEscaped(written)
         && layout.dialect() == FileLayout.Dialect.EDGE_LIST
-        && SnapOutput.findVertexRole(layout) == role) {
-      return written.substring(1);
+        && SnapOutput.findVertexColumn(layout.header()) >= 0) {
+      return SnapOutput.unescapeField(written);
     }
     String trimmed = Separator.trimField(written);
     String id = trimmed.equals(written) || columns.hasTextIds() ? written : trimmed;

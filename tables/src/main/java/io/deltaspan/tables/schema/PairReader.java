@@ -137,7 +137,7 @@ final class PairReader implements LocalTableReader.Listener {
     for (long value : endpoints.getColumn(role).toLongArray()) {
       int index = indexOfValue.get(value);
       if (index < 0) {
-        String id = IdList.decodeId(endpoints, value, layout, role, columns);
+        String id = IdList.decodeId(endpoints, value, layout, columns);
         index = indexOfId.computeIfAbsent(id, _ -> ids.size());
         if (index == ids.size()) {
           ids.add(id);

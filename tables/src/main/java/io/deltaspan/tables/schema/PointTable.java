@@ -14,14 +14,18 @@ import io.deltaspan.tables.parquet.ParquetReader;
 import io.deltaspan.tables.parquet.ParquetRowWriter;
 import io.deltaspan.tables.rows.ParsedChunk;
 import io.deltaspan.tables.validation.LocalTable;
+import io.deltaspan.tables.validation.NotationValidator;
 import io.deltaspan.tables.values.Lines;
+import io.deltaspan.tables.values.Separator;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,14 +51,17 @@ public final class PointTable {
    * if {@code outputFormat} cannot hold its columns.
    *
    * @param columnOption the entries of {@code --columns}
+   * @param decimalSeparator the value of {@code --decimal-separator}
    */
   public PointTable(
       Path path,
       @Nullable List<String> columnOption,
+      @Nullable String decimalSeparator,
       TableOptions options,
       TableFormat outputFormat) {
     fileName = path.toString();
     this.outputFormat = outputFormat;
+    Boolean decimalComma = ValueOptions.parseDecimalComma(decimalSeparator);
     ColumnResolver resolver = PointColumns.createResolver(columnOption, options.keepTotals());
     List<List<String>> rows = new ArrayList<>();
     LocalTableReader reader = new LocalTableReader(resolver, options, 1, createListener(rows));
@@ -74,6 +81,30 @@ public final class PointTable {
     validateNames(
         copiesParquet() ? layout.header() : columns.stream().map(TextColumn::name).toList());
     columns.removeIf(column -> replacedNames.contains(column.name()));
+    if (parquetFile == null) {
+      columns.replaceAll(column -> resolveThousands(column, layout, decimalComma));
+    }
+  }
+
+  /** The output has no semicolons, so its readers would take 1.250 for a decimal unasked. */
+  private TextColumn resolveThousands(
+      TextColumn column, FileLayout layout, @Nullable Boolean decimalComma) {
+    boolean mayHaveThousands =
+        Objects.requireNonNullElse(decimalComma, layout.separator() == Separator.SEMICOLON);
+    Optional<String> number = mayHaveThousands ? column.findAmbiguousNumber() : Optional.empty();
+    if (number.isEmpty()) {
+      return column;
+    }
+    if (decimalComma != null) {
+      return column.mapValues(value -> value.replace(".", ""));
+    }
+    throw createError(
+        "%s: the number %s is ambiguous, because three digits follow every point in the column %s; %s"
+            .formatted(
+                fileName,
+                quoteText(number.get()),
+                quoteText(column.name()),
+                NotationValidator.DECIMAL_SEPARATOR_REMEDY));
   }
 
   private LocalTableReader.Listener createListener(List<List<String>> rows) {
@@ -123,16 +154,18 @@ public final class PointTable {
 
   private void addTextColumns(FileLayout layout, List<List<String>> rows, AttributeColumns axes) {
     int[] axisColumns = axes.findColumns(layout.header());
+    UnaryOperator<String> decoder =
+        replacedNames.isEmpty() ? UnaryOperator.identity() : SnapOutput::unescapeField;
     for (int index = 0; index < layout.header().size(); index++) {
       int column = index;
-      String name = layout.header().get(column);
+      String name = decoder.apply(layout.header().get(column));
       if (name.indexOf('\ufffd') >= 0) {
         throw createError(
             "%s: the column name %s is not UTF-8 text; save the file as UTF-8"
                 .formatted(fileName, quoteText(name)));
       }
       List<String> values =
-          rows.stream().map(row -> column < row.size() ? row.get(column) : "").toList();
+          rows.stream().map(row -> column < row.size() ? decoder.apply(row.get(column)) : "").toList();
       // A spreadsheet ends its rows with the separators of empty columns.
       if (!name.isEmpty() || !values.stream().allMatch(String::isEmpty)) {
         columns.add(
@@ -187,7 +220,7 @@ public final class PointTable {
     all.add(new TextColumn(SnapOutput.VERTEX, vertices, null));
     all.add(new TextColumn(SnapOutput.SNAP_DISTANCE, snapDistances, null));
     if (outputFormat != TableFormat.PARQUET) {
-      return encodeCsv(all, vertices, verbatim);
+      return encodeCsv(all, vertices.size(), verbatim);
     }
     List<ParquetColumn> types =
         new ArrayList<>(columns.stream().map(TextColumn::selectType).toList());
@@ -209,13 +242,16 @@ public final class PointTable {
         : ParquetAppender.appendColumns(parquetFile.bytes(), replacedNames, types, encoder);
   }
 
-  private byte[] encodeCsv(List<TextColumn> all, List<String> vertices, boolean verbatim) {
-    for (String id : vertices) {
-      if (verbatim && SnapOutput.isEscaped(id)) {
-        throw createError(
-            "a list would read the vertex %s as the escaped form of another id; omit --verbatim-ids, or write Parquet"
-                .formatted(quoteText(id)));
-      }
+  private byte[] encodeCsv(List<TextColumn> all, int rowCount, boolean verbatim) {
+    Optional<String> escapedValue =
+        all.stream()
+            .flatMap(column -> column.values().stream())
+            .filter(value -> verbatim && SnapOutput.isEscaped(value))
+            .findFirst();
+    if (escapedValue.isPresent()) {
+      throw createError(
+          "a list would read the value %s as the escaped form of another id; omit --verbatim-ids, or write Parquet"
+              .formatted(quoteText(escapedValue.get())));
     }
     all.stream()
         .flatMap(column -> Stream.concat(Stream.of(column.name()), column.values().stream()))
@@ -223,7 +259,7 @@ public final class PointTable {
         .findFirst()
         .ifPresent(value -> notes.add(CsvIdNote.ESCAPED.describeExample(value)));
     StringBuilder text = new StringBuilder();
-    for (int row = -1; row < vertices.size(); row++) {
+    for (int row = -1; row < rowCount; row++) {
       for (int index = 0; index < all.size(); index++) {
         TextColumn column = all.get(index);
         String value = row < 0 ? column.name() : column.values().get(row);

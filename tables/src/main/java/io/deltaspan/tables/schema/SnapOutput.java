@@ -37,6 +37,10 @@ public final class SnapOutput {
     return field.startsWith("'") && CsvText.needsApostrophe(field);
   }
 
+  static String unescapeField(String field) {
+    return isEscaped(field) ? field.substring(1) : field;
+  }
+
   static String describeSkippedPoints(String location, int count) {
     return "%s: skipped %d point(s) without a vertex".formatted(location, count);
   }

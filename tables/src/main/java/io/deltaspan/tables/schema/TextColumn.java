@@ -3,11 +3,16 @@ package io.deltaspan.tables.schema;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.RowWriter;
 import io.deltaspan.tables.parquet.ParquetColumn;
+import io.deltaspan.tables.values.NullMarkers;
+import io.deltaspan.tables.values.NumberParser;
+import io.deltaspan.tables.values.Separator;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +40,22 @@ record TextColumn(String name, List<String> values, @Nullable List<Double> degre
     return hasDoubles
         ? ParquetColumn.forWeights(name, WeightFormat.FLOAT64, 0, true)
         : ParquetColumn.forIds(name, true, true);
+  }
+
+  /** Finds a value such as 1.250 in a column of numbers whose points may separate thousands. */
+  Optional<String> findAmbiguousNumber() {
+    List<String> texts =
+        values.stream().map(Separator::trimField).filter(text -> !NullMarkers.isNull(text)).toList();
+    List<String> pointed = texts.stream().filter(text -> text.contains(".")).toList();
+    return degrees == null
+            && pointed.stream().allMatch(NumberParser::isAmbiguous)
+            && texts.stream().allMatch(NumberParser::isNumeric)
+        ? pointed.stream().findFirst()
+        : Optional.empty();
+  }
+
+  TextColumn mapValues(UnaryOperator<String> mapper) {
+    return new TextColumn(name, values.stream().map(mapper).toList(), degrees);
   }
 
   private static boolean isInteger(String text) {

@@ -49,22 +49,28 @@ public record ValueOptions(
       boolean skipMissingWeights,
       @Nullable List<String> directionValues,
       boolean keepTotals) {
-    if (decimalSeparator != null && !decimalSeparator.matches("[.,]")) {
-      throw createError(
-          "--decimal-separator must be '.' or ',', but is " + quoteText(decimalSeparator));
-    }
+    Boolean decimalComma = parseDecimalComma(decimalSeparator);
     if (defaultWeight != null && skipMissingWeights) {
       throw createError("pass only one of --default-weight and --skip-missing-weights");
     }
     return new ValueOptions(
         weights,
-        decimalSeparator == null ? null : decimalSeparator.equals(","),
+        decimalComma,
         defaultWeight == null ? null : parseDefaultWeight(defaultWeight),
         skipMissingWeights,
         directionValues == null ? Map.of() : parseDirectionValues(directionValues),
         false,
         keepTotals,
         AttributeColumns.NONE);
+  }
+
+  /** Returns whether {@code --decimal-separator} is a comma, or null without the option. */
+  static @Nullable Boolean parseDecimalComma(@Nullable String decimalSeparator) {
+    if (decimalSeparator != null && !decimalSeparator.matches("[.,]")) {
+      throw createError(
+          "--decimal-separator must be '.' or ',', but is " + quoteText(decimalSeparator));
+    }
+    return decimalSeparator == null ? null : decimalSeparator.equals(",");
   }
 
   /** Returns the options of a table that has no weights. */

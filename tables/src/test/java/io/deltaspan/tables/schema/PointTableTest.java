@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +22,7 @@ class PointTableTest {
 
   private PointTable readText(String text, TableFormat format) throws IOException {
     Path file = Files.writeString(directory.resolve("points"), text.replace('/', '\n'));
-    return new PointTable(file, null, TableOptions.createDefault(), format);
+    return new PointTable(file, null, null, TableOptions.createDefault(), format);
   }
 
   private static byte[] encodeFile(PointTable table, String vertex) {
@@ -33,7 +34,7 @@ class PointTableTest {
   private String convertToCsv(byte[] parquet) throws IOException {
     Path file = Files.write(directory.resolve("points.parquet"), parquet);
     return new String(
-        encodeFile(new PointTable(file, null, TableOptions.createDefault(), TableFormat.CSV), "8"),
+        encodeFile(new PointTable(file, null, null, TableOptions.createDefault(), TableFormat.CSV), "8"),
         StandardCharsets.UTF_8);
   }
 
@@ -57,7 +58,7 @@ class PointTableTest {
     Path file = Files.write(directory.resolve("first.parquet"), first);
     byte[] second =
         encodeFile(
-            new PointTable(file, null, TableOptions.createDefault(), TableFormat.PARQUET), "9");
+            new PointTable(file, null, null, TableOptions.createDefault(), TableFormat.PARQUET), "9");
     assertThat(
             IdList.readFile(
                     Files.write(file, second), null, TableOptions.createDefault(), () -> false)
@@ -82,5 +83,35 @@ class PointTableTest {
       })
   void namesTheCauseOfBadInput(String text, String expected) {
     assertThatThrownBy(() -> readText(text, TableFormat.PARQUET)).hasMessageContaining(expected);
+  }
+
+  private String snapText(String text, @Nullable String decimalSeparator) throws IOException {
+    Path file = Files.writeString(directory.resolve("points"), text.replace('/', '\n'));
+    PointTable table =
+        new PointTable(file, null, decimalSeparator, TableOptions.createDefault(), TableFormat.CSV);
+    return new String(encodeFile(table, "8"), StandardCharsets.UTF_8).replace('\n', '/');
+  }
+
+  @Test
+  void refusesAPointThatMaySeparateThousandsUntilTheOptionDecides() throws IOException {
+    String text = "x;y;tons/2,4;48,8;1.251/2,4;48,8;400/";
+    for (TableFormat format : List.of(TableFormat.CSV, TableFormat.PARQUET)) {
+      assertThatThrownBy(() -> readText(text, format))
+          .hasMessageContainingAll("'1.251' is ambiguous", "'tons'", "--decimal-separator");
+    }
+    assertThat(snapText(text, ",")).contains(",1251,8,", ",400,8,");
+    assertThat(snapText(text, ".")).contains(",1.251,8,", ",400,8,");
+    assertThat(snapText("x;y;tons;code/2.125;48.125;1.251;1.251/2;48;0.5;A/", null))
+        .contains("/2.125,48.125,1.251,1.251,8,");
+  }
+
+  @Test
+  void escapesACopiedIdOnceAndReadsItBack() throws IOException {
+    String output = snapText("depot,x,y/@home,2,48/", null);
+    assertThat(output).contains("/'@home,");
+    assertThat(snapText(output, null)).isEqualTo(output);
+    Path file = Files.writeString(directory.resolve("snapped"), output.replace('/', '\n'));
+    assertThat(IdList.readFile(file, "depot", TableOptions.createDefault(), () -> true).ids())
+        .containsExactly("@home");
   }
 }
