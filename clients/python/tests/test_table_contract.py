@@ -181,3 +181,17 @@ def test_snap_writes_durations_as_seconds_and_int96_as_timestamps(cluster, base,
     pq.write_table(points, path, use_deprecated_int96_timestamps=True)
     output = cluster.run_command("snap", base.snapshot, path, "--output=-")
     assert "1.0,48.0,90.5,2026-05-01T12:30:00,1," in output
+
+
+@pytest.mark.parametrize("vertex_type", ["string", "category"])
+def test_snap_removes_the_pandas_types_of_replaced_columns(cluster, base, tmp_path, vertex_type):
+    points = pd.DataFrame(
+        {"lon": [2.0], "lat": [48.0], "count": [3], "vertex": ["A"], "snap_distance": [1.0]}
+    )
+    path, output = tmp_path / "points.parquet", tmp_path / "snapped.parquet"
+    points.astype({"count": "Int64", "vertex": vertex_type}).to_parquet(path)
+    cluster.run_command("snap", base.snapshot, path, "--output", output)
+    for engine in ("pyarrow", "fastparquet"):
+        frame = pd.read_parquet(output, engine=engine)
+        assert frame["vertex"].tolist() == [2]
+        assert frame["count"].dtype == "Int64"

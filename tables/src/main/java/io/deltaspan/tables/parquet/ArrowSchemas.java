@@ -10,6 +10,7 @@ import java.util.List;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.FloatingPoint;
 import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.KeyValue;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.Precision;
@@ -26,10 +27,9 @@ final class ArrowSchemas {
 
   private static final int IPC_CONTINUATION_MARKER = -1;
 
-  // The offsets in a table's vtable of Message.header, Schema.fields and Schema.custom_metadata.
+  // The offsets in a table's vtable of Message.header and Schema.fields.
   private static final int HEADER_SLOT = 8;
   private static final int FIELDS_SLOT = 6;
-  private static final int METADATA_SLOT = 8;
 
   private ArrowSchemas() {}
 
@@ -69,10 +69,7 @@ final class ArrowSchemas {
       }
     }
     columns.forEach(column -> fields.add(createField(builder, column)));
-    int metadata =
-        schema.customMetadataLength() == 0
-            ? 0
-            : messageOffset - findTarget(message, schemaPosition, METADATA_SLOT);
+    int metadata = copyMetadata(builder, schema, removedNames);
     int newSchema =
         Schema.createSchema(
             builder,
@@ -104,6 +101,28 @@ final class ArrowSchemas {
   private static int findTarget(ByteBuffer message, int position, int slot) {
     int field = position + message.getShort(position - message.getInt(position) + slot);
     return field + message.getInt(field);
+  }
+
+  /** Arrow prefers this copy of the file's key-value entries. */
+  private static int copyMetadata(
+      FlatBufferBuilder builder, Schema schema, List<String> removedNames) {
+    int[] entries = new int[schema.customMetadataLength()];
+    for (int index = 0; index < entries.length; index++) {
+      KeyValue entry = schema.customMetadata(index);
+      ByteBuffer oldValue = entry.valueAsByteBuffer();
+      byte[] value = new byte[oldValue == null ? 0 : oldValue.remaining()];
+      if (oldValue != null) {
+        oldValue.get(value);
+      }
+      String key = String.valueOf(entry.key());
+      entries[index] =
+          KeyValue.createKeyValue(
+              builder,
+              builder.createString(key),
+              builder.createString(
+                  ByteBuffer.wrap(ParquetMetadata.removePandasColumns(key, value, removedNames))));
+    }
+    return entries.length == 0 ? 0 : Schema.createCustomMetadataVector(builder, entries);
   }
 
   private static int createField(FlatBufferBuilder builder, ParquetColumn column) {

@@ -138,10 +138,15 @@ public final class ParquetAppender {
         new ArrayList<>(metadata.<List<ThriftStruct>>getField(FILE_KEY_VALUES));
     entries.removeIf(entry -> SCHEMA_KEY.matcher(readString(entry, ENTRY_KEY)).matches());
     for (ThriftStruct entry : entries) {
-      if (readString(entry, ENTRY_KEY).equals(ArrowSchemas.KEY)) {
+      String key = readString(entry, ENTRY_KEY);
+      if (key.equals(ArrowSchemas.KEY)) {
         entry.putField(
             ENTRY_VALUE,
             ArrowSchemas.appendFields(readString(entry, ENTRY_VALUE), removedNames, columns));
+      } else if (entry.hasField(ENTRY_VALUE)) {
+        entry.putField(
+            ENTRY_VALUE,
+            ParquetMetadata.removePandasColumns(key, entry.getField(ENTRY_VALUE), removedNames));
       }
     }
     metadata.putField(FILE_KEY_VALUES, entries);

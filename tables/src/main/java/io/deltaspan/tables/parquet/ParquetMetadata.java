@@ -1,9 +1,13 @@
 package io.deltaspan.tables.parquet;
 
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.deltaspan.common.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +30,7 @@ record ParquetMetadata(Map<String, String> entries) {
   private static final int SPARK_INTERVAL_DECIMAL_COUNT = 6;
 
   private static final String FORMAT_MARKER_KEY = "deltaspan.weight_format";
+  private static final String PANDAS_KEY = "pandas";
   private static final String PANDAS_ATTRS_KEY = "PANDAS_ATTRS";
   private static final String UNNAMED_INDEX = "__index_level_0__";
 
@@ -56,7 +61,7 @@ record ParquetMetadata(Map<String, String> entries) {
    * its length is not {@code rowCount}.
    */
   Optional<RangeIndex> findRangeIndex(long rowCount) throws IOException {
-    JsonNode index = parseEntry("pandas").at("/index_columns/0");
+    JsonNode index = parseEntry(PANDAS_KEY).at("/index_columns/0");
     long start = index.path("start").asLong();
     long step = index.path("step").asLong();
     if (!index.path("kind").asText().equals("range") || step == 0) {
@@ -78,6 +83,30 @@ record ParquetMetadata(Map<String, String> entries) {
     return entries.getOrDefault(PANDAS_ATTRS_KEY, "").contains(FORMAT_MARKER_KEY)
         ? parseEntry(PANDAS_ATTRS_KEY).path(FORMAT_MARKER_KEY).asText()
         : entries.getOrDefault(FORMAT_MARKER_KEY, "");
+  }
+
+  /** Returns {@code value} without what pandas states about the columns {@code removedNames}. */
+  static byte[] removePandasColumns(String key, byte[] value, List<String> removedNames) {
+    if (!key.equals(PANDAS_KEY) || removedNames.isEmpty()) {
+      return value;
+    }
+    try {
+      JsonNode entry =
+          new ParquetMetadata(Map.of(key, new String(value, StandardCharsets.UTF_8)))
+              .parseEntry(key);
+      if (entry.path("columns") instanceof ArrayNode columns) {
+        columns.removeIf(column -> removedNames.contains(column.path("name").asText()));
+      }
+      if (entry.path("index_columns") instanceof ArrayNode indexNames) {
+        indexNames.removeIf(name -> removedNames.contains(name.asText()));
+      }
+      return Json.MAPPER
+          .writer()
+          .without(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
+          .writeValueAsBytes(entry);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private JsonNode parseEntry(String key) throws IOException {

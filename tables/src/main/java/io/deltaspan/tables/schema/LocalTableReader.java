@@ -144,6 +144,10 @@ final class LocalTableReader extends OutputStream {
   }
 
   private FileLayout startPart(FileLayout fileLayout) {
+    // Only points have no default columns, so that a file without a record has none at all.
+    if (fileLayout.roles().isEmpty()) {
+      throw createError(fileName + " contains no points");
+    }
     layout = fileLayout;
     table.addPart(fileName, fileLayout, isStreamed);
     return fileLayout;

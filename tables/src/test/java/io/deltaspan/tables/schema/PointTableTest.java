@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PointTableTest {
   @TempDir Path directory;
@@ -113,5 +114,12 @@ class PointTableTest {
     Path file = Files.writeString(directory.resolve("snapped"), output.replace('/', '\n'));
     assertThat(IdList.readFile(file, "depot", TableOptions.createDefault(), () -> true).ids())
         .containsExactly("@home");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "//", "# no sites today/", ",,/"})
+  void refusesAFileWithoutARecord(String text) {
+    assertThatThrownBy(() -> readText(text, TableFormat.CSV))
+        .hasMessageContaining("contains no points");
   }
 }
