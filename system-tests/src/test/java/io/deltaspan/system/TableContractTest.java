@@ -402,6 +402,14 @@ class TableContractTest {
   }
 
   @Test
+  void refusesAColumnThatMayHoldTheNewValues() throws IOException {
+    readText(Kind.ATTRIBUTE_UPDATES, "edge_id,toll,new_toll\n11,1,9\n")
+        .requireFailure(2, "'new_toll' may hold the new values");
+    readText(Kind.VERTICES, "vertex,lon,lat,new_lon,new_lat\n1,1,48,2,49\n")
+        .requireFailure(2, "'lon', 'new_lon' could be the longitude");
+  }
+
+  @Test
   void readsTheVerticesInADryRun() {
     Object[] command = {"load", cluster.writeFile(ROADS), "--dry-run", "--vertices"};
     assertThat(runCommand(command, cluster.writeFile("name,id,y,x\na,1,48,2\n")).listLines())

@@ -85,6 +85,18 @@ public record AttributeColumns(List<String> names, boolean areCoordinates) {
     }
   }
 
+  /** Throws if an update has a column such as new_km, which may hold the new values of km. */
+  public void refuseMarkedColumns(List<String> header) {
+    for (String name : header) {
+      String bareName = ColumnNames.stripUpdateMarker(name);
+      if (!hasName(name) && hasName(bareName)) {
+        throw new InvalidRowException(
+            "the column %s may hold the new values of an attribute; give the attribute's own name to the column with the new values, and remove any other"
+                .formatted(InvalidRowException.quoteText(name)));
+      }
+    }
+  }
+
   public boolean hasName(String columnName) {
     return names.stream()
         .anyMatch(name -> !ColumnNames.findColumns(List.of(columnName), name).isEmpty());

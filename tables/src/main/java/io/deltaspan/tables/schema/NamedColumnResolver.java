@@ -271,6 +271,16 @@ public final class NamedColumnResolver extends ColumnResolver {
         matches.size() > 1 && AXIS_NAMES.containsKey(label)
             ? matches
             : matches.stream().filter(index -> !usedColumns.contains(index)).toList();
+    if (getKind() == TableKind.VERTICES
+        && AXIS_NAMES.containsKey(label)
+        && !namesByLabel.containsKey(label)
+        && !candidates.isEmpty()) {
+      // Beside lon, a column new_lon may hold the values to store.
+      List<String> bareNames = header.stream().map(ColumnNames::stripUpdateMarker).toList();
+      return Stream.concat(candidates.stream(), findCandidates(bareNames, label).stream())
+          .distinct()
+          .toList();
+    }
     List<Integer> ownColumns = ColumnNames.findColumns(header, label);
     if (getKind().hasCoordinates()
         || ownColumns.size() != 1

@@ -153,6 +153,10 @@ public record TableValidator(
   public InputColumns validateColumns() {
     options.skipLines().addTable(table.getParts());
     InputColumns inputColumns = new InputColumns(table.getParts());
+    if (columns.getKind() == TableKind.ATTRIBUTE_UPDATES) {
+      inputColumns.validateLayouts(
+          layout -> values.attributes().refuseMarkedColumns(layout.header()));
+    }
     inputColumns.validateLayouts(
         layout ->
             values
