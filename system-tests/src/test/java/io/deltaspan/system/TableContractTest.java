@@ -409,6 +409,19 @@ class TableContractTest {
         .requireFailure(2, "'lon', 'new_lon' could be the longitude");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "VERTICES      | ,node_type,is_junction/,1,0/,2,1",
+        "REMOVED_EDGES | ,highway/,/,",
+        "REMOVED_EDGES | ,street/,/,Main"
+      })
+  void ignoresAColumnThatOnlyDescribesTheRow(Kind kind, String suffixes) throws IOException {
+    assertThat(readText(kind, kind.addColumns("//", suffixes)).requireSuccess().output())
+        .isEqualTo(getCleanResult(kind));
+  }
+
   @Test
   void readsTheVerticesInADryRun() {
     Object[] command = {"load", cluster.writeFile(ROADS), "--dry-run", "--vertices"};

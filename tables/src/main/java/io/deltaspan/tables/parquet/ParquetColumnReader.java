@@ -110,15 +110,24 @@ final class ParquetColumnReader {
     return classifyType(schema) == Kind.FLOATING;
   }
 
-  /** Returns the text of the first value of a column of strings, UUIDs or other bytes. */
-  static String readFirstText(ColumnSchema schema, ColumnReader values) throws IOException {
-    if (!values.nextBatch() || values.getLeafValidity().isNull(0)) {
-      return "";
+  /** Returns the first values of a column of strings, UUIDs or other bytes; a null is empty. */
+  static List<String> readFirstTexts(ColumnSchema schema, ColumnReader values, int maxRowCount)
+      throws IOException {
+    if (!values.nextBatch()) {
+      return List.of("");
     }
-    byte[] bytes = values.getBinaryValues().getBinary(0);
-    return classifyType(schema) == Kind.UUID
-        ? formatUuid(ByteBuffer.wrap(bytes))
-        : new String(bytes, StandardCharsets.UTF_8);
+    return IntStream.range(0, Math.min(maxRowCount, values.getValueCount()))
+        .mapToObj(
+            index -> {
+              if (values.getLeafValidity().isNull(index)) {
+                return "";
+              }
+              byte[] bytes = values.getBinaryValues().getBinary(index);
+              return classifyType(schema) == Kind.UUID
+                  ? formatUuid(ByteBuffer.wrap(bytes))
+                  : new String(bytes, StandardCharsets.UTF_8);
+            })
+        .toList();
   }
 
   /** Bytes without an annotation may be a geometry. */

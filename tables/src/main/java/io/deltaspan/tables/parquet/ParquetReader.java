@@ -541,15 +541,29 @@ public final class ParquetReader implements AutoCloseable {
 
     @Override
     public Optional<String> readFirstValue(int index) {
+      return readFirstTexts(index, 1).stream().findFirst();
+    }
+
+    @Override
+    public List<String> listFirstValues(int index) {
+      return readFirstTexts(index, MAX_HEAD_ROW_COUNT).stream()
+          .filter(value -> !value.isEmpty())
+          .toList();
+    }
+
+    private List<String> readFirstTexts(int index, int maxRowCount) {
       return findSchema(index)
           .filter(ParquetColumnReader::isText)
-          .flatMap(_ -> findFirstSlice(1))
+          .flatMap(_ -> findFirstSlice(maxRowCount))
           .map(
               slice ->
                   readChunk(
                       slice,
                       index,
-                      values -> ParquetColumnReader.readFirstText(getSchema(index), values)));
+                      values ->
+                          ParquetColumnReader.readFirstTexts(
+                              getSchema(index), values, slice.rowCount())))
+          .orElse(List.of());
     }
 
     @Override

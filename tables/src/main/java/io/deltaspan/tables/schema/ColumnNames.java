@@ -110,12 +110,19 @@ public final class ColumnNames {
 
   static final Pattern PLURAL = Pattern.compile(".*(?<!id)s");
 
-  /** In a list or pairs, a column that suggests that a {@link #LIST_KEY} is not the vertex. */
-  static final Pattern LOCATION =
-      Pattern.compile("[xy](coord)?|.*(lat|lon|lng|long|latitude|longitude)|(the)?geom(etry)?|wkt");
+  private static final Pattern LOCATION =
+      Pattern.compile("[xy](coord)?|.*(lng|latitude|longitude)|(the)?geom(etry)?|wkt");
 
-  /** A column that may hold the vertex instead of a {@link #LIST_KEY}. */
-  static final Pattern POSSIBLE_VERTEX = Pattern.compile(".*(node|vertex|junction|osm|nearest).*");
+  /** A name, as written, whose last word is a short coordinate: store_lat, but not flat. */
+  private static final Pattern COORDINATE_WORD =
+      Pattern.compile("(?i:(.*\\P{L})?(lat|lon|long))\\P{L}*|.*\\p{Ll}L(?i:at|on|ong)");
+
+  /** A column that may hold the vertex instead of a {@link #LIST_KEY}, and no property of it. */
+  static final Pattern POSSIBLE_VERTEX =
+      Pattern.compile(
+          "(?!(is|has)(node|vertex|junction|osm))"
+              + "(?!.*(type|class|kind|category|count|degree|elevation|dist|distance|version)$)"
+              + ".*(node|vertex|junction|osm|nearest).*");
 
   /** In a list, a column of vertices by another name, such as osmid or nearest_node. */
   static final Pattern QUALIFIED_VERTEX = Pattern.compile(".*((node|vertex|junction)(id)?|osmid)");
@@ -126,7 +133,8 @@ public final class ColumnNames {
   /** In a table of changes, a column that may hold the edge id instead of an {@link #OWN_KEY}. */
   static final Pattern POSSIBLE_EDGE_ID =
       Pattern.compile(
-          ".*(edge|link|arc|road|street|segment|section|way|lane|osm)(id|no|nr|number)?");
+          "(?!(high|rail|water|cycle|foot)way$)"
+              + ".*(edge|link|arc|road|street|segment|section|way|lane|osm)(id|no|nr|number)?");
 
   /** A name, as written, whose last word is id: road_id and RoadId, but not paid. */
   static final Pattern ID_SUFFIX = Pattern.compile(".*(\\P{L}[iI]|\\p{Ll}I)[dD]");
@@ -154,6 +162,20 @@ public final class ColumnNames {
 
   static List<ColumnRole> findRoles(List<String> names) {
     return names.stream().map(ColumnNames::findRole).toList();
+  }
+
+  /**
+   * Returns whether the column {@code name} has a location, which in a list or pairs suggests that
+   * a {@link #LIST_KEY} is not the vertex. A name such as custlat needs its custlon in the header.
+   */
+  static boolean namesLocation(String name, List<String> header) {
+    String normalized = normalizeName(name);
+    return matchesName(LOCATION, name)
+        || COORDINATE_WORD.matcher(name).matches()
+        || (normalized.endsWith("lat")
+            && !findColumns(
+                    header, "%1$slon|%1$slong".formatted(normalized.replaceFirst("lat$", "")))
+                .isEmpty());
   }
 
   static boolean namesEndpoints(List<String> names) {

@@ -134,12 +134,18 @@ public sealed class ColumnResolver permits ListColumnResolver, NamedColumnResolv
     return hasTextIds;
   }
 
-  /** Returns whether the first value of a column leaves it open that it holds ids or numbers. */
+  /**
+   * Returns whether the first values of a column leave it open that it holds ids or numbers. A word
+   * such as unknown may stand for a missing value, but then few distinct words occur.
+   */
   boolean mayFitRole(Table table, int index, ColumnRole role) {
-    return table
-            .readFirstValue(index)
-            .filter(value -> !NumberParser.isNumeric(value) && !NullMarkers.mayBeMissing(value))
-            .isEmpty()
+    List<String> distinctValues =
+        table.listFirstValues(index).stream()
+            .filter(value -> !NullMarkers.mayBeMissing(value))
+            .distinct()
+            .toList();
+    return 2 * distinctValues.stream().filter(NumberParser::isNumeric).count()
+            >= distinctValues.size()
         || (role != WEIGHT && hasTextIds());
   }
 

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 record CommentedHeaders(FileHead head, ColumnResolver columns, HeadRecord firstRow) {
   private static final Pattern LABEL =
       Pattern.compile("(?i)^\\s*(columns?|fields?|format|header)\\s*[:=]");
+  private static final Pattern SENTENCE = Pattern.compile(".*[,;] .*\\w \\w.*|.*\\w \\w.*[,;] .*");
   private static final Pattern SPACE_BEFORE_UNIT = Pattern.compile("(?<=\\w) +(?=[(\\[])");
   private static final Pattern UNIT = Pattern.compile("(?<=\\w) *(\\([^)]*\\)|\\[[^]]*])");
 
@@ -62,20 +63,35 @@ record CommentedHeaders(FileHead head, ColumnResolver columns, HeadRecord firstR
         .findFirst();
   }
 
-  /** Throws if a comment has a name that contradicts the role that its column has by position. */
+  /** Throws if a comment has names that contradict, or put in doubt, the roles by position. */
   void refuseMisplacedNames(List<ColumnRole> roles) {
     Optional<HeadRecord> header =
         streamNames()
             .filter(names -> separatesNames(names, firstRow))
             .filter(
                 names ->
-                    IntStream.range(0, roles.size())
-                        .anyMatch(index -> isMisplaced(names, index, roles)))
+                    hasUnknownPairNames(names)
+                        || IntStream.range(0, roles.size())
+                            .anyMatch(index -> isMisplaced(names, index, roles)))
             .findFirst();
     if (header.isPresent()) {
       throw head.createError(
           header.get().line(), describeMismatch(header.get().line(), columns, roles));
     }
+  }
+
+  /**
+   * Names such as store,warehouse leave open which is the job's source, as they do in a header. A
+   * sentence has spaces both after its commas and between its words.
+   */
+  private boolean hasUnknownPairNames(HeadRecord names) {
+    String text = Lines.stripCommentPrefix(names.line().text()).strip();
+    return List.of(TableKind.PAIRS, TableKind.DEMANDS).contains(columns.getKind())
+        && names.separator() != Separator.WHITESPACE
+        && !SENTENCE.matcher(LABEL.matcher(text).replaceFirst("").strip()).matches()
+        && names.fields().stream()
+            .limit(2)
+            .allMatch(name -> name.length() > 1 && columns.findRole(name) == ColumnRole.IGNORED);
   }
 
   /** In "Distance in km", the weight's column has a weight's name too. */

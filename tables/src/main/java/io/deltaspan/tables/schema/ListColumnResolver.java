@@ -176,7 +176,7 @@ final class ListColumnResolver extends ColumnResolver {
     return !findColumns(header, ColumnNames.POSSIBLE_VERTEX).isEmpty()
         || (ids.stream().anyMatch(NumberParser::isNumeric)
             && (ColumnRole.normalizeName(header.get(index)).matches("ids?")
-                || !findColumns(header, ColumnNames.LOCATION).isEmpty()
+                || header.stream().anyMatch(name -> ColumnNames.namesLocation(name, header))
                 || numbersRows(ids)));
   }
 

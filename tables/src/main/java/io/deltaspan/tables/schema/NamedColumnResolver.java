@@ -385,7 +385,7 @@ public final class NamedColumnResolver extends ColumnResolver {
                     ColumnNames.matchesName(ColumnNames.POSSIBLE_VERTEX, header.get(index))
                         ? mayFitRole(table, index, SOURCE)
                         : mayBeLocated
-                            && ColumnNames.matchesName(ColumnNames.LOCATION, header.get(index)))
+                            && ColumnNames.namesLocation(header.get(index), header))
             .boxed()
             .toList();
     if (!evidence.isEmpty()) {

@@ -13,6 +13,11 @@ public interface Table {
   /** Returns a column's value in the first row; nothing without rows or if its type is not text. */
   Optional<String> readFirstValue(int index);
 
+  /** Returns a column's non-empty values in the first rows; none if its type is not text. */
+  default List<String> listFirstValues(int index) {
+    return List.of();
+  }
+
   /**
    * Returns the values of a column as text, empty if null; nothing if its type has no text. Of a
    * text file, these are the values in its head.

@@ -69,8 +69,8 @@ final class TextTable implements Table {
     return firstRows;
   }
 
-  /** Returns the non-empty values of a column in {@link #getFirstRows}. */
-  List<String> listFirstValues(int index) {
+  @Override
+  public List<String> listFirstValues(int index) {
     return firstRows.stream()
         .map(row -> row.getField(index))
         .filter(value -> !value.isEmpty())

@@ -185,4 +185,30 @@ class PairListTest {
     assertThat(formatRows(list)).hasSize(rowCount).endsWith("7>399999:1.5");
     assertThat(list.locator().apply(rowCount - 1)).isEqualTo("f, line " + (2 * rowCount + 400));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "'# store,warehouse,pallets/1,2,3/'                    | may be a header",
+        "'# Store, Warehouse, Pallets/1,2,3/'                  | may be a header",
+        "depot,customer,tons,nearest_node/1,2,3,unknown/1,3,3,7/ | own keys",
+        "depot,customer,tons,custlat,custlon/1,2,3,48,2/       | own keys",
+        "depot,customer,tons,StoreLat/1,2,3,48/                | own keys"
+      })
+  void refusesNamesThatLeaveTheVertexColumnsOpen(String text, String expected) {
+    assertThatThrownBy(() -> readText(text, true)).hasMessageContaining(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "depot,customer,tons,flat,salon/1,2,3,4,5/",
+        "depot,customer,tons,node_type,is_junction/1,2,3,4,0/",
+        "# Orders of May, checked, final/1,2,3/",
+        "# depot,store,pallets/1,2,3/"
+      })
+  void ignoresNamesThatOnlyResembleThoseOfVertices(String text) throws IOException {
+    assertThat(formatRows(readText(text, true))).containsExactly("1>2:3");
+  }
 }
