@@ -83,7 +83,11 @@ final class TableDetector {
                     .map(row -> HeadRecord.split(line, row.separator()))
                     .orElseGet(() -> HeadRecord.splitBest(line)))
         .filter(
-            record -> fitsRoles(record, roles) && countIntegerIds(record, roles) >= minIntegerCount)
+            record ->
+                (fitsRoles(record, roles) && countIntegerIds(record, roles) >= minIntegerCount)
+                    // An edge whose weight is missing or mistyped is still no title.
+                    || (record.fields().size() == roles.size()
+                        && countIntegerIds(record, roles) > 1))
         .map(record -> InputNote.create(InputNote.Kind.SKIPPED_ROW, record.line()))
         .findFirst();
   }
