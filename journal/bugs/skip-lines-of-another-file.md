@@ -5,4 +5,4 @@
 - **Cause.** The option applied to all files alike.
 - **Fix.** Among several files, it spares those whose header it would skip. `SkipLinesOption` refuses a skipped line that fits its table if the option may be meant for another file.
 - **Test.** `TableContractTest.skipsNoRowOfOneFileForTheTitleOfAnother`.
-- **Cost.** Two tables without headers can no longer both skip a line that looks like a row, except the header of pandas.
+- **Cost.** Two tables without headers can no longer both skip a line that looks like a row.

@@ -50,9 +50,7 @@ public record IdList(List<String> ids, List<String> notes) {
                     .getEndpoints()
                     .getColumn(SOURCE)
                     .forEach(
-                        value ->
-                            ids.add(
-                                decodeId(chunk.getEndpoints(), value, layout, columns))));
+                        value -> ids.add(decodeId(chunk.getEndpoints(), value, layout, columns))));
     for (Path part : parts) {
       int earlierCount = ids.size();
       FileLayout layout = reader.readPart(part);
@@ -98,10 +96,7 @@ public record IdList(List<String> ids, List<String> notes) {
 
   /** Returns the id that {@code value} stands for. */
   static String decodeId(
-      EndpointColumns endpoints,
-      long value,
-      FileLayout layout,
-      ColumnResolver columns) {
+      EndpointColumns endpoints, long value, FileLayout layout, ColumnResolver columns) {
     String written = endpoints.formatId(value);
     // An integer in plain digits is stored as itself.
     if (value >= 0) {

@@ -384,8 +384,7 @@ public final class NamedColumnResolver extends ColumnResolver {
                 index ->
                     ColumnNames.matchesName(ColumnNames.POSSIBLE_VERTEX, header.get(index))
                         ? mayFitRole(table, index, SOURCE)
-                        : mayBeLocated
-                            && ColumnNames.namesLocation(header.get(index), header))
+                        : mayBeLocated && ColumnNames.namesLocation(header.get(index), header))
             .boxed()
             .toList();
     if (!evidence.isEmpty()) {

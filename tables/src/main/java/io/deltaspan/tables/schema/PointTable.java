@@ -165,7 +165,9 @@ public final class PointTable {
                 .formatted(fileName, quoteText(name)));
       }
       List<String> values =
-          rows.stream().map(row -> column < row.size() ? decoder.apply(row.get(column)) : "").toList();
+          rows.stream()
+              .map(row -> column < row.size() ? decoder.apply(row.get(column)) : "")
+              .toList();
       // A spreadsheet ends its rows with the separators of empty columns.
       if (!name.isEmpty() || !values.stream().allMatch(String::isEmpty)) {
         columns.add(

@@ -45,7 +45,10 @@ record TextColumn(String name, List<String> values, @Nullable List<Double> degre
   /** Finds a value such as 1.250 in a column of numbers whose points may separate thousands. */
   Optional<String> findAmbiguousNumber() {
     List<String> texts =
-        values.stream().map(Separator::trimField).filter(text -> !NullMarkers.isNull(text)).toList();
+        values.stream()
+            .map(Separator::trimField)
+            .filter(text -> !NullMarkers.isNull(text))
+            .toList();
     List<String> pointed = texts.stream().filter(text -> text.contains(".")).toList();
     return degrees == null
             && pointed.stream().allMatch(NumberParser::isAmbiguous)

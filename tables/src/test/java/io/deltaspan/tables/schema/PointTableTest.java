@@ -35,7 +35,8 @@ class PointTableTest {
   private String convertToCsv(byte[] parquet) throws IOException {
     Path file = Files.write(directory.resolve("points.parquet"), parquet);
     return new String(
-        encodeFile(new PointTable(file, null, null, TableOptions.createDefault(), TableFormat.CSV), "8"),
+        encodeFile(
+            new PointTable(file, null, null, TableOptions.createDefault(), TableFormat.CSV), "8"),
         StandardCharsets.UTF_8);
   }
 
@@ -59,7 +60,8 @@ class PointTableTest {
     Path file = Files.write(directory.resolve("first.parquet"), first);
     byte[] second =
         encodeFile(
-            new PointTable(file, null, null, TableOptions.createDefault(), TableFormat.PARQUET), "9");
+            new PointTable(file, null, null, TableOptions.createDefault(), TableFormat.PARQUET),
+            "9");
     assertThat(
             IdList.readFile(
                     Files.write(file, second), null, TableOptions.createDefault(), () -> false)
