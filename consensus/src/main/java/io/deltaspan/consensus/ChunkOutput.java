@@ -6,7 +6,7 @@ import java.io.OutputStream;
 
 /** Cuts a state into chunks of {@code chunkBytes}, followed by one shorter chunk. */
 abstract class ChunkOutput extends OutputStream {
-  private final int chunkBytes;
+  private int chunkBytes;
   private final ByteWriter chunk = new ByteWriter();
   private long offset;
 
@@ -15,6 +15,11 @@ abstract class ChunkOutput extends OutputStream {
   }
 
   abstract void sendChunk(long chunkOffset, byte[] bytes, boolean last) throws IOException;
+
+  /** Sets the size of the following chunks; only {@link #sendChunk} may call this. */
+  void setChunkBytes(int byteCount) {
+    chunkBytes = byteCount;
+  }
 
   @Override
   public void write(int value) throws IOException {

@@ -62,6 +62,13 @@ final class RecoveryCoordinator {
     }
   }
 
+  /** The members on which an attempt installed its generation. */
+  private enum InstallResult {
+    NONE,
+    MINORITY,
+    MAJORITY
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
 
   private final VoterHost host;
@@ -166,7 +173,7 @@ final class RecoveryCoordinator {
               .formatted(recoveryId, plan.absentVoters()));
     }
     LOG.warn("an operator accepts a recovery without the voters {}", plan.absentVoters());
-    if (!recoverCluster(recovery, survey)) {
+    if (recoverCluster(recovery, survey) == InstallResult.NONE) {
       throw new IOException("the voters changed during the recovery, or cannot write their logs");
     }
     return plan;
@@ -267,7 +274,7 @@ final class RecoveryCoordinator {
     if (timer.advanceTimer(proposal, survey.reports)) {
       boolean isInstalled = false;
       try {
-        isInstalled = recoverCluster(proposal, survey);
+        isInstalled = recoverCluster(proposal, survey) == InstallResult.MAJORITY;
       } finally {
         timer.recordAttempt(isInstalled);
         calls.clearCalls();
@@ -311,7 +318,7 @@ final class RecoveryCoordinator {
    * Seals the voters and installs a generation, unless their second reports forbid it. An operator
    * has confirmed {@code proposal} if it needs that.
    */
-  private boolean recoverCluster(Recover proposal, Survey survey) throws IOException {
+  private InstallResult recoverCluster(Recover proposal, Survey survey) throws IOException {
     host.countCoordinators(1);
     try {
       return sealAndInstall(proposal, survey);
@@ -320,7 +327,7 @@ final class RecoveryCoordinator {
     }
   }
 
-  private boolean sealAndInstall(Recover proposal, Survey survey) throws IOException {
+  private InstallResult sealAndInstall(Recover proposal, Survey survey) throws IOException {
     boolean mayLackCommits =
         proposal.needsConfirmation()
             || !RecoveryRules.listReportsWithLaterLeader(proposal.source(), survey.reports)
@@ -362,7 +369,7 @@ final class RecoveryCoordinator {
         // The holder of a longer log may only have responded late.
         || (others.contains(proposal.source().member().address())
             && proposal.source().endsAfter(recovery.source()))) {
-      return false;
+      return InstallResult.NONE;
     }
     LogSummary source = findLocalSource(recovery, sealed).orElse(recovery.source());
     List<String> targets =
@@ -375,12 +382,11 @@ final class RecoveryCoordinator {
     GenerationHistory history =
         source.history().addFork(generation, source.last(), firstTerm, seal.sealId());
     Generation installed = new Generation(history, recovery.members(), seal.sealId());
-    if (source.member().address().equals(endpoint.getAddress())) {
-      client.installGeneration(installed, targets, source, _ -> {});
-    } else {
-      client.relayGeneration(installed, targets, source);
-    }
-    return true;
+    boolean hasQuorum =
+        source.member().address().equals(endpoint.getAddress())
+            ? client.installGeneration(installed, targets, source, _ -> {})
+            : client.relayGeneration(installed, targets, source);
+    return hasQuorum ? InstallResult.MAJORITY : InstallResult.MINORITY;
   }
 
   private Optional<LogSummary> findLocalSource(Recover recovery, List<VoterReport> reports) {

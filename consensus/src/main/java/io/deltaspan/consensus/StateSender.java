@@ -14,24 +14,41 @@ import java.util.concurrent.TimeUnit;
  * no connection, so a node that can do neither still contributes its entries.
  */
 final class StateSender {
-  /** One replay, which produces the next chunk after the previous one has been requested. */
+  /**
+   * One replay, which produces the next chunk after the previous one has been requested. The chunks
+   * start small and grow while they are requested promptly, so that none times out on a slow link.
+   */
   private final class Transfer extends ChunkOutput {
     private volatile CompletableFuture<StateChunk> nextChunk = new CompletableFuture<>();
     private volatile CompletableFuture<Boolean> consumed = new CompletableFuture<>();
     private long nextOffset;
 
     Transfer() {
-      super(settings.segmentBytes());
+      super(getMinChunkBytes());
     }
 
     @Override
     void sendChunk(long chunkOffset, byte[] bytes, boolean last) throws IOException {
+      // A state may write again while it closes its stream after a failure.
+      checkRequested(consumed.getNow(true), chunkOffset);
+      long startNanos = System.nanoTime();
       CompletableFuture<Boolean> request = new CompletableFuture<>();
       consumed = request;
       nextChunk.complete(new StateChunk(bytes, last));
       // The coordinator first installs the previous chunk.
-      long timeoutSeconds = 2 * settings.getCallTimeout(bytes.length).toSeconds();
-      if (!request.completeOnTimeout(false, timeoutSeconds, TimeUnit.SECONDS).join()) {
+      long timeoutSeconds = 2 * settings.getCallTimeout(settings.segmentBytes()).toSeconds();
+      checkRequested(
+          request.completeOnTimeout(false, timeoutSeconds, TimeUnit.SECONDS).join(), chunkOffset);
+      boolean isPrompt = System.nanoTime() - startNanos < settings.electionTimeout().toNanos();
+      setChunkBytes(
+          Math.clamp(
+              isPrompt ? 2L * bytes.length : bytes.length / 2,
+              getMinChunkBytes(),
+              settings.segmentBytes()));
+    }
+
+    private static void checkRequested(boolean isRequested, long chunkOffset) throws IOException {
+      if (!isRequested) {
         throw new IOException("the chunk at offset " + chunkOffset + " was not requested");
       }
     }
@@ -79,6 +96,10 @@ final class StateSender {
   StateChunk handleRead(ReadRequest request) throws IOException {
     Transfer transfer = transfersBySealId.get(request.sealId());
     return (transfer == null ? startTransfer(request) : transfer).takeChunk(request.offset());
+  }
+
+  private int getMinChunkBytes() {
+    return Math.ceilDiv(settings.segmentBytes(), 128);
   }
 
   private Transfer startTransfer(ReadRequest request) throws IOException {

@@ -37,10 +37,19 @@ final class VoterClient {
       // The last call also syncs and restores the whole state.
       Duration timeout = settings.getCallTimeout(bytes.length + (last ? offset : 0));
       targets = listAcceptors(targets, VoterMethods.INSTALL, request, timeout);
-      if (targets.isEmpty()) {
+      // Otherwise this node alone would have the best log, although it may be unable to send it.
+      if (targets.stream().allMatch(endpoint.getAddress()::equals) && !hasQuorum()) {
         throw new IOException(
-            "no node accepted generation " + generation.history().computeGeneration());
+            "no other node accepted generation %d from %s"
+                .formatted(generation.history().computeGeneration(), endpoint.getAddress()));
       }
+    }
+
+    /** Returns whether the nodes that have accepted every chunk can elect a leader. */
+    boolean hasQuorum() {
+      List<Member> members = generation.members();
+      return Configuration.of(members)
+          .hasQuorum(members.stream().filter(member -> targets.contains(member.address())).toList());
     }
   }
 
@@ -68,8 +77,11 @@ final class VoterClient {
         request.generation());
   }
 
-  /** Starts {@code generation} on {@code targets} from the local log {@code source}. */
-  void installGeneration(
+  /**
+   * Starts {@code generation} on {@code targets} from the local log {@code source}, and returns
+   * whether a majority of its members accepted it.
+   */
+  boolean installGeneration(
       Generation generation,
       List<String> targets,
       LogSummary source,
@@ -78,10 +90,11 @@ final class VoterClient {
     StateOutput output = new StateOutput(generation, targets);
     host.replayLog(source, stateUpdate, output);
     output.sendLastChunk();
+    return output.hasQuorum();
   }
 
-  /** Starts {@code generation} on {@code targets} from the log {@code source} of another node. */
-  void relayGeneration(Generation generation, List<String> targets, LogSummary source)
+  /** Like {@link #installGeneration}, from the log {@code source} of another node. */
+  boolean relayGeneration(Generation generation, List<String> targets, LogSummary source)
       throws IOException {
     StateOutput output = new StateOutput(generation, targets);
     long offset = 0;
@@ -98,6 +111,7 @@ final class VoterClient {
       offset += chunk.bytes().length;
     } while (!chunk.last());
     output.sendLastChunk();
+    return output.hasQuorum();
   }
 
   private <Q> List<String> listAcceptors(

@@ -58,6 +58,7 @@ final class RaftCluster implements AutoCloseable {
     private long[] commandIds = new long[0];
     private boolean rebuilt;
     volatile boolean failsRestores;
+    volatile int paddingBytes = PADDING_BYTES;
 
     CommandList(Duration restoreDelay) {
       this.restoreDelay = restoreDelay;
@@ -89,7 +90,7 @@ final class RaftCluster implements AutoCloseable {
       ByteBuffer buffer = ByteBuffer.allocate(commandIds.length * Long.BYTES);
       buffer.asLongBuffer().put(commandIds);
       output.write(rebuilt ? 1 : 0);
-      output.write(new byte[PADDING_BYTES]);
+      output.write(ByteBuffer.allocate(paddingBytes).putInt(paddingBytes).array());
       output.write(buffer.array());
     }
 
@@ -100,7 +101,9 @@ final class RaftCluster implements AutoCloseable {
       }
       LockSupport.parkNanos(restoreDelay.toNanos());
       rebuilt = input.read() == 1;
-      input.skipNBytes(input.available() == 0 ? 0 : PADDING_BYTES);
+      if (input.available() > 0) {
+        input.skipNBytes(ByteBuffer.wrap(input.readNBytes(Integer.BYTES)).getInt() - Integer.BYTES);
+      }
       byte[] snapshot = input.readAllBytes();
       commandIds = new long[snapshot.length / Long.BYTES];
       ByteBuffer.wrap(snapshot).asLongBuffer().get(commandIds);

@@ -221,6 +221,19 @@ final class VoterDiskFaultTest {
     cluster.assertNoCommandLost();
   }
 
+  /** The state has one chunk or two, and the first exceeds the timeout of a call. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_000_000, 1_100_000})
+  void recoversFromAVoterThatAloneHasACommitAndASlowUplink(int stateBytes) throws IOException {
+    rollBackAllButOneHolder();
+    cluster.disallowAbsentVoters();
+    cluster.network.limitUplink(RaftCluster.getAddress(4), 90_000);
+    cluster.startNodes(4);
+    cluster.getNode(4).state().paddingBytes = stateBytes;
+    cluster.startNodes(0, 1, 2, 3);
+    cluster.assertNoCommandLost();
+  }
+
   @Test
   void recoversFromAnUnwritableVoterThatAloneHasACommit() throws IOException {
     rollBackAllButOneHolder();

@@ -30,6 +30,7 @@ public final class MemoryNetwork {
   private final Map<String, Duration> ioDelays = new ConcurrentHashMap<>();
   private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
   private final Map<Link, Duration> linkDelays = new ConcurrentHashMap<>();
+  private final Map<String, Integer> uplinkRates = new ConcurrentHashMap<>();
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
   private final Set<String> failingCallers = ConcurrentHashMap.newKeySet();
   private final Map<Route, String> redirections = new ConcurrentHashMap<>();
@@ -96,7 +97,28 @@ public final class MemoryNetwork {
         .forEach(source -> delayLink(source, address, delay));
   }
 
+  /**
+   * Delays each request and response that {@code source} sends to another node by its size. A call
+   * whose delay would exceed its timeout fails at once.
+   */
+  public void limitUplink(String source, int bytesPerSecond) {
+    uplinkRates.put(source, bytesPerSecond);
+  }
+
+  private void delayMessage(String source, String destination, byte[] message, Duration timeout) {
+    Integer bytesPerSecond = uplinkRates.get(source);
+    if (bytesPerSecond != null && !source.equals(destination)) {
+      Duration delay = Duration.ofSeconds(message.length).dividedBy(bytesPerSecond);
+      if (delay.compareTo(timeout) > 0) {
+        throw new DeltaspanException(
+            ErrorCode.UNAVAILABLE, message.length + " bytes exceed the timeout " + timeout);
+      }
+      LockSupport.parkNanos(delay.toNanos());
+    }
+  }
+
   public void healLinks() {
+    uplinkRates.clear();
     ioDelays.clear();
     linkDelays.clear();
     failingCallers.clear();
@@ -202,7 +224,7 @@ public final class MemoryNetwork {
                 ? addressesByAlias.getOrDefault(destination, destination)
                 : destination;
         Thread.startVirtualThread(
-            () -> deliverRequest(target, expectedIncarnation, method.name(), bytes, response));
+            () -> deliverRequest(target, expectedIncarnation, method.name(), bytes, timeout, response));
       }
       return response
           .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
@@ -214,6 +236,7 @@ public final class MemoryNetwork {
         @Nullable String expectedIncarnation,
         String methodName,
         byte[] request,
+        Duration timeout,
         CompletableFuture<byte[]> response) {
       try {
         if (failingCallers.contains(address) && !destination.equals(address)) {
@@ -222,6 +245,7 @@ public final class MemoryNetwork {
         LockSupport.parkNanos(
             timeoutScale
                 * linkDelays.getOrDefault(new Link(address, destination), Duration.ZERO).toNanos());
+        delayMessage(address, destination, request, timeout);
         deliveryHook.accept(destination, methodName);
         String actualAddress =
             redirections.getOrDefault(
@@ -233,6 +257,7 @@ public final class MemoryNetwork {
               ErrorCode.UNAVAILABLE, "this process is not " + expectedIncarnation);
         }
         byte[] result = Objects.requireNonNull(target.handlers.get(methodName)).apply(request);
+        delayMessage(destination, address, result, timeout);
         checkConnection(target, methodName);
         if (!cutLinks.contains(new Link(destination, address))) {
           peerHealth.recordResponse(destination);
