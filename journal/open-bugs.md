@@ -9,6 +9,7 @@ so some show the cause instead of the symptom. The linked entry says what was tr
 |---|---|---|
 | [Accepted, then no disk](bugs/accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [Backups of five former voters](bugs/backups-of-former-voters.md) | `ObsoleteBackupsTest.backupsOfFiveFormerVotersFormNoSecondCluster` | The second cluster, not the worker. More than two disks are rolled back |
+| [Four intact voters wait after a power loss while a vote moves](bugs/moving-vote-needs-confirmation.md) | `MovingVoteTest.fourIntactVotersRecoverAfterAPowerLoss` | The cost of a rule that prevents a lost commit |
 | [Backups of all voters bring back a revoked token](bugs/backups-pass-as-current.md) | `VoterLossTest.refusesARevokedTokenAfterAllLogsWereRestored` | More than two disks are rolled back |
 | [A route across a very large zero-weight region on full disks](bugs/path-on-full-disks.md) | `PathTracerTest.findsRouteInZeroWeightRegionBeyondMemoryLimitOnFullDisk` | A store without a file or further heap |
 | [Full disks without a reserve](bugs/full-disk-without-reserve.md) | `ExhaustedDiskTest.deletesWithoutAReserveOrPadding` | |

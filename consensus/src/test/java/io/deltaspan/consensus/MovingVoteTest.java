@@ -4,6 +4,7 @@ import static io.deltaspan.consensus.RaftCluster.getAddresses;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +48,21 @@ final class MovingVoteTest extends FormedClusterTest {
     cluster.startNodes(0, 5, 1);
     cluster.awaitVoters(1, 2, 3, 4, 5);
     waitUntil("the predecessor releases its log", () -> !cluster.surveyNode(0).hasLog());
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  @ExpectedFailure("the leader of four intact voters")
+  void fourIntactVotersRecoverAfterAPowerLoss() {
+    cluster.killNodes(0, 1, 2, 3, 4, 5);
+    cluster.startNodes(0, 1, 2, 3);
+    ReplicatedLog log = cluster.getNode(0).log();
+    waitUntil(
+        "the voters recover or ask for a confirmation",
+        () ->
+            cluster.findLeader().isPresent()
+                || log.getRefusalReason().contains("--accept-absent-voters"));
+    assertThat(cluster.findLeader()).as("the leader of four intact voters").isPresent();
     cluster.assertNoCommandLost();
   }
 
