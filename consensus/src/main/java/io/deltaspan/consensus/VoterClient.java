@@ -49,7 +49,8 @@ final class VoterClient {
     boolean hasQuorum() {
       List<Member> members = generation.members();
       return Configuration.of(members)
-          .hasQuorum(members.stream().filter(member -> targets.contains(member.address())).toList());
+          .hasQuorum(
+              members.stream().filter(member -> targets.contains(member.address())).toList());
     }
   }
 

@@ -224,7 +224,9 @@ public final class MemoryNetwork {
                 ? addressesByAlias.getOrDefault(destination, destination)
                 : destination;
         Thread.startVirtualThread(
-            () -> deliverRequest(target, expectedIncarnation, method.name(), bytes, timeout, response));
+            () ->
+                deliverRequest(
+                    target, expectedIncarnation, method.name(), bytes, timeout, response));
       }
       return response
           .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
