@@ -17,7 +17,10 @@ final class RowViolations {
 
     /** An empty reverse_weight column makes a difference, although the base has no such column. */
     UNCONFIRMED_CLOSURE,
-    MISSING_WEIGHT
+    MISSING_WEIGHT,
+
+    /** One weight would replace two different ones, which a release up to 0.3.0 has set. */
+    UNRECORDED_REVERSE_WEIGHT
   }
 
   private static final long NONE = -1;
@@ -69,6 +72,9 @@ final class RowViolations {
               .formatted(line, edgeId);
       case UNCONFIRMED_CLOSURE ->
           "%s: the base snapshot has no reverse weights, and an empty value would close an arc of edge_id %d; confirm that with --columns reverse_weight=reverse_weight, or ignore the column with reverse_weight=-"
+              .formatted(line, edgeId);
+      case UNRECORDED_REVERSE_WEIGHT ->
+          "%s: the directions of edge_id %d have different weights, and the base snapshot does not record whether a weight applies to one or to both; add a column of reverse weights, and pass --columns reverse_weight=NAME"
               .formatted(line, edgeId);
       case MISSING_WEIGHT ->
           "%s: weight is empty; pass --skip-missing-weights to keep the old weight of edge_id %d, or remove the edge with --remove-edges"

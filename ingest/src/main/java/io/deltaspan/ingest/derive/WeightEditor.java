@@ -194,6 +194,9 @@ final class WeightEditor {
         }
         return;
       }
+      if (!weightIsForward && forward != NO_ARC && reverse != NO_ARC && forward != reverse) {
+        violations.addViolation(Kind.UNRECORDED_REVERSE_WEIGHT, topology.edgeIds()[position]);
+      }
       forward = updateArc(2 * position, forward, value == ChangeTable.CLOSED ? NO_ARC : value);
       if (weightIsForward || reverse != NO_ARC) {
         reverse = updateArc(2 * position + 1, reverse, weightIsForward ? reverseValue : value);

@@ -374,6 +374,21 @@ class SnapshotDeriverTest {
   }
 
   @Test
+  void refusesToOverwriteAReverseWeightThatTheSchemaLacks() {
+    ChangeScript script = new ChangeScript(directory);
+    StoredSnapshot base =
+        script
+            .loadTable("u,v,weight,reverse_weight 1,2,5,7 2,3,4,4")
+            .withSchema(script.loadTable("u,v,weight 1,2,5").schema());
+    script.assertOutcome(base, "update edge_id,weight 0,60", "!edge_id 0 have different weights");
+    script.assertOutcome(base, "update edge_id,weight 1,60", "0:1>2:5/7 1:2>3:60/60");
+    script.assertOutcome(
+        base,
+        "update edge_id,back 0,7 --columns=reverse_weight=back && update edge_id,weight 0,60",
+        "0:1>2:60/7 1:2>3:4/4");
+  }
+
+  @Test
   void dropsClosedRowsOnlyInALargeDerivation() {
     Model model = new Model(4);
     StoredSnapshot snapshot =

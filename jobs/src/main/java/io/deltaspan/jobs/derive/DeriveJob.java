@@ -270,10 +270,6 @@ public final class DeriveJob extends LoadJob {
             });
     Map<ColumnRole, String> columnNames = new TreeMap<>(result.columnNames());
     columnNames.putAll(Objects.requireNonNullElse(detail.columnNames(), Map.of()));
-    if (detail.layout().directed() && !result.schema().hasWeightPerArc(true)) {
-      // An export's empty reverse_weight column only marks isolated vertices.
-      columnNames.remove(ColumnRole.REVERSE_WEIGHT);
-    }
     return new LoadDetail(
         result.layout(),
         result.textIds(),

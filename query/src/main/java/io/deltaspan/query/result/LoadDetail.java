@@ -13,6 +13,7 @@ import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.legacy.UnrecordedSchema;
 import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.ExportHeader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -84,8 +85,10 @@ public record LoadDetail(
   /** Returns how a derivation from this snapshot reads its files. */
   public InputSchema recoverSchema() {
     if (schema != null) {
-      // Up to 0.3.0, only columnNames recorded the reverse weights that a derivation had set.
+      // Up to 0.3.0, only columnNames recorded the reverse weights that a derivation had set. It also
+      // has the name of an export's empty column, so that name proves nothing.
       return derivation != null && layout.directed() && columnNames != null
+          && !ExportHeader.REVERSE_WEIGHT.equals(columnNames.get(ColumnRole.REVERSE_WEIGHT))
           ? schema.withColumns(schema.columns().adoptReverseWeight(columnNames))
           : schema;
     }

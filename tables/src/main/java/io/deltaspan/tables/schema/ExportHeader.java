@@ -19,7 +19,7 @@ public final class ExportHeader {
   /** Says that the weights are doubles, although fixed point could hold their decimal forms. */
   private static final String FLOAT64 = "float64";
 
-  private static final String REVERSE_WEIGHT = "reverse_weight";
+  public static final String REVERSE_WEIGHT = "reverse_weight";
 
   public static final int SOURCE_INDEX = 1;
   public static final int TARGET_INDEX = 2;
