@@ -5,4 +5,4 @@
 - **Cause.** Weight updates read no attributes.
 - **Fix.** `ChangeReader.readAttributeUpdates` reads that column again as an attribute. Weights under another name keep the attribute, with a note, since they may have another meaning.
 - **Test.** `SnapshotColumnsTest.readsAColumnAsWeightAndAttributeAndSkipsRowsWithoutAnArc`.
-- **Cost.** Such an update parses its files twice, and refuses a negative value as a load does.
+- **Cost.** Such an update parses its files twice.

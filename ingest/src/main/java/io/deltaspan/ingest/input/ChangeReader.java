@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the files of a derivation with the parsers and checks of a load, and with the columns and
@@ -75,7 +76,7 @@ public final class ChangeReader {
     List<ValueTable> updates = new ArrayList<>();
     List<String> names = base.columns().listAttributeNames();
     if (reader.request.hasChange(Change.UPDATE_ATTRIBUTES)) {
-      updates.add(readAttributes(reader, Change.UPDATE_ATTRIBUTES, names, notes));
+      updates.add(readAttributes(null, names));
     }
     for (ChangeTable table : tables) {
       if (table.change == Change.UPDATE_WEIGHTS) {
@@ -87,7 +88,7 @@ public final class ChangeReader {
                     .toList());
         if (!linkedNames.isEmpty()) {
           updates.add(
-              readAttributes(reader.withoutDigester(), table.change, linkedNames, new ArrayList<>())
+              readAttributes(table, linkedNames)
                   .markAsWeights());
         }
       }
@@ -118,9 +119,12 @@ public final class ChangeReader {
     return selected;
   }
 
-  /** Collective: reads the attributes {@code names} from the files of {@code change}. */
-  private ValueTable readAttributes(
-      TableReader tableReader, Change change, List<String> names, List<String> tableNotes) {
+  /**
+   * Collective: reads the attributes {@code names} from the files and with the options of {@code
+   * weights} or, if that is null, from those of {@code --update-attributes}.
+   */
+  private ValueTable readAttributes(@Nullable ChangeTable weights, List<String> names) {
+    Change change = weights == null ? Change.UPDATE_ATTRIBUTES : weights.change;
     LoadRequest selected = reader.request.selectChange(change);
     // The option may describe the new weights too.
     LoadRequest request =
@@ -132,10 +136,15 @@ public final class ChangeReader {
                 .toList());
     ColumnResolver resolver =
         createResolver(Change.UPDATE_ATTRIBUTES, request, base.schema().columns(), names);
-    ParsedInput input = tableReader.readTable(change, request, resolver, tableNotes);
-    new ChangeValidator(base, request, resolver, input, resolver.getValues()).validateAttributes();
-    return ValueTable.collectAttributes(
-        worker.getExchange(), input, resolver.getValues(), memory.store());
+    ValueOptions options =
+        weights == null
+            ? resolver.getValues()
+            : weights.options.withAttributes(resolver.getValues().attributes()).allowAbsentArcs();
+    ParsedInput input =
+        (weights == null ? reader : reader.withoutDigester()).parseFiles(request, resolver, options);
+    reader.validateTable(change, input, resolver, options, weights == null ? notes : new ArrayList<>());
+    new ChangeValidator(base, request, resolver, input, options).validateAttributes();
+    return ValueTable.collectAttributes(worker.getExchange(), input, options, memory.store());
   }
 
   /** Returns a table for each change of the edges that has rows. Collective. */
@@ -210,7 +219,7 @@ public final class ChangeReader {
     validator.validateTable(change);
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
-    ChangeTable table = new ChangeTable(change, format, input);
+    ChangeTable table = new ChangeTable(change, format, input, options);
     if (change == Change.ADD_EDGES) {
       collectEdges(request, input, table);
     } else {

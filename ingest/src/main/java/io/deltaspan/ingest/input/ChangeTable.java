@@ -5,6 +5,7 @@ import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.ingest.input.ParsedInput.KeyedChunk;
 import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.ValueOptions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -98,9 +99,13 @@ public final class ChangeTable {
   /** The chunks whose rows name an edge id. */
   final List<KeyedChunk> sources = new ArrayList<>();
 
+  /** The options with which the rows were parsed. */
+  final ValueOptions options;
+
   private final ParsedInput input;
 
-  ChangeTable(Change change, WeightFormat format, ParsedInput input) {
+  ChangeTable(Change change, WeightFormat format, ParsedInput input, ValueOptions options) {
+    this.options = options;
     this.change = change;
     this.format = format;
     this.input = input;

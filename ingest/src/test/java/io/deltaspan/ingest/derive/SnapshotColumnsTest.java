@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -323,6 +324,36 @@ class SnapshotColumnsTest {
             CellAttributes.readColumn(
                 overridden.parts(), 0, overridden.columns().getAttribute("km")))
         .containsExactly(70, 40);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      u,v,weight,reverse_weight 1,2,5,6 2,3,4,4 | true  | id,weight 0,9 1,-1                     |   | -1   | 9 4
+      u,v,weight,reverse_weight 1,2,5,5 2,3,4,4 | false | id,weight,reverse_weight 0,9,9 1,-1,-1 |   |      | 9 4
+      u,v,weight 1,2,5 2,3,4                    | true  | id,weight 1,                           | 7 | 7    | 5 7
+      u;v;weight 1;2;5 2;3;4                    | true  | edge_id,source,target,weight 1,2,3,4.25 |  | 4.25 | 500 425
+      """)
+  void readsAWeightThatIsAnAttributeByTheRulesOfWeights(
+      String edges, boolean directed, String update, @Nullable String defaultWeight,
+      @Nullable String expectedWeight, String expectedMantissas) {
+    Map<String, Object> options =
+        new HashMap<>(Map.of("directed", directed, "attributes", List.of("weight"), "columns", List.of("weight=weight")));
+    if (edges.contains(";")) {
+      options.put("decimal_separator", ",");
+    }
+    StoredSnapshot updated =
+        loadTexts(edges.replace(' ', '\n') + "\n", "id,lon,lat\n1,2,4\n2,0,4\n3,5,4\n", options)
+            .deriveText(
+                Map.of(Change.UPDATE_WEIGHTS, update.replace(' ', '\n') + "\n"),
+                defaultWeight == null ? Map.of() : Map.of("default_weight", defaultWeight),
+                1 << 22);
+    StoredSnapshot.Row row = updated.readRows().get(1L);
+    assertThat(row == null ? null : row.weight()).isEqualTo(expectedWeight);
+    assertThat(CellAttributes.readColumn(updated.parts(), 0, updated.columns().getAttribute("weight")))
+        .containsExactly(Arrays.stream(expectedMantissas.split(" ")).mapToLong(Long::parseLong).toArray());
   }
 
   @Test

@@ -44,6 +44,7 @@ public final class WeightReader {
   private final ValueOptions options;
   private final boolean decimalComma;
   private final boolean hasReverseWeights;
+  private final boolean allowsNegative;
   private final boolean defersMissing;
   private final boolean recordsMissingRows;
   private final BitSet missingRows = new BitSet();
@@ -60,6 +61,7 @@ public final class WeightReader {
     this.options = options;
     decimalComma = Objects.requireNonNullElse(options.decimalComma(), layout.decimalComma());
     hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT) || options.allowsAbsentArcs();
+    allowsNegative = hasReverseWeights;
     // Only the base snapshot tells an isolated vertex's row from a self-loop that lacks its weight.
     defersMissing = ExportHeader.isUpdate(layout);
     recordsMissingRows =
@@ -75,11 +77,14 @@ public final class WeightReader {
     label = tableOptions.attributes().getLabel(attribute);
     isAttribute = true;
     isSigned = tableOptions.attributes().areCoordinates();
+    // Only the attributes of a weight update have this option, and they are copies of its weights.
+    boolean copiesWeight = tableOptions.allowsAbsentArcs();
+    allowsNegative = copiesWeight;
     options =
         new ValueOptions(
             new WeightOptions(isSigned, null),
             tableOptions.decimalComma(),
-            null,
+            copiesWeight ? tableOptions.defaultWeight() : null,
             true,
             Map.of(),
             false,
@@ -128,7 +133,7 @@ public final class WeightReader {
 
   /** Returns whether a negative weight means that the arc does not exist. */
   public boolean allowsNegative() {
-    return hasReverseWeights;
+    return allowsNegative;
   }
 
   boolean hasNegatives() {
@@ -206,7 +211,7 @@ public final class WeightReader {
       column.addWeight(new BigDecimal(value.toString()).negate());
       return;
     }
-    if (isAttribute) {
+    if (isAttribute && !allowsNegative) {
       throw new InvalidRowException("%s '%s' is negative".formatted(label, value));
     }
     if (!allowsNegative()) {
