@@ -44,8 +44,8 @@ final class WeightEditor {
   /** Whether an update's weight is that of the forward arc, and not of all arcs. */
   private final boolean weightIsForward;
 
-  /** Whether no direction column closes an arc, so that a weight opens any. */
-  private final boolean opensArcs;
+  /** Whether {@link CellWeights#suspendedArcs} has every arc that only its weight closes. */
+  private final boolean listsAllArcs;
 
   private final boolean refusesClosures;
   private final boolean refusesMissingWeights;
@@ -68,7 +68,7 @@ final class WeightEditor {
             || (directed
                 && updates != null
                 && updates.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT));
-    opensArcs = weightIsForward && !base.schema().columns().hasColumn(ColumnRole.DIRECTION);
+    listsAllArcs = !directed || base.schema().columns().hasColumn(ColumnRole.DIRECTION);
     refusesClosures = updates != null && updates.hasUnconfirmedReverseWeight;
     refusesMissingWeights = updates != null && !weightIsForward && !updates.skipsMissingWeights;
   }
@@ -197,15 +197,19 @@ final class WeightEditor {
       if (!weightIsForward && forward != NO_ARC && reverse != NO_ARC && forward != reverse) {
         violations.addViolation(Kind.UNRECORDED_REVERSE_WEIGHT, topology.edgeIds()[position]);
       }
-      forward = updateArc(2 * position, forward, value == ChangeTable.CLOSED ? NO_ARC : value);
+      boolean opensAnyArc =
+          !listsAllArcs
+              && weightIsForward
+              && suspendedArcs.get(2 * position) == suspendedArcs.get(2 * position + 1);
+      forward = updateArc(2 * position, forward, value == ChangeTable.CLOSED ? NO_ARC : value, opensAnyArc);
       if (weightIsForward || reverse != NO_ARC) {
-        reverse = updateArc(2 * position + 1, reverse, weightIsForward ? reverseValue : value);
+        reverse = updateArc(2 * position + 1, reverse, weightIsForward ? reverseValue : value, opensAnyArc);
       }
       boolean isClosed = forward == NO_ARC && reverse == NO_ARC;
       if (isClosed != wasClosed) {
         closed.flip(position);
         changesWeights = true;
-        if (opensArcs) {
+        if (opensAnyArc) {
           suspendedArcs.set(2 * position, 2 * position + 2, isClosed);
         }
       }
@@ -222,16 +226,16 @@ final class WeightEditor {
       }
     }
 
-    private long updateArc(int arcIndex, long oldWeight, long value) {
+    private long updateArc(int arcIndex, long oldWeight, long value, boolean opensAnyArc) {
       if (value == ChangeTable.UNCHANGED) {
         return oldWeight;
       }
-      if (!opensArcs) {
-        if (oldWeight == NO_ARC && !suspendedArcs.get(arcIndex)) {
+        if (oldWeight == NO_ARC && !opensAnyArc && !suspendedArcs.get(arcIndex)) {
           boolean isPrimary = topology.sources()[arcIndex / 2] < topology.layout().getFirstGhost();
           ignoredWeightCount += weightIsForward && value != NO_ARC && isPrimary ? 1 : 0;
           return NO_ARC;
         }
+      if (listsAllArcs) {
         suspendedArcs.set(arcIndex, value == NO_ARC);
       }
       return converter.applyAsLong(value);

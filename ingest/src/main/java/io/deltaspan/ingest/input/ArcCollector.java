@@ -96,8 +96,9 @@ final class ArcCollector {
     long[] maxEdgeId = {-1};
     long[] openRowCount = {0};
     boolean hasDirections =
-        input.getColumns().listNames().containsKey(ColumnRole.DIRECTION)
-            || (base != null && base.hasColumn(ColumnRole.DIRECTION));
+        base == null
+            ? input.getColumns().listNames().containsKey(ColumnRole.DIRECTION)
+            : base.hasColumn(ColumnRole.DIRECTION);
     input
         .getOwnChunks()
         .forEach(

@@ -25,10 +25,14 @@ final class RowSelector {
   private final boolean directed;
   private final boolean closesByWeight;
   private final boolean hasDirections;
+
+  /** Whether only these added rows have a direction column, and the load has none. */
+  private final boolean addsDirections;
+
   private final BitSet rowsWithoutArc = new BitSet();
   private final BitSet skippedRows = new BitSet();
 
-  /** {@code hasDirections} says whether any input of the snapshot has a direction column. */
+  /** {@code hasDirections} says whether the load of the snapshot has a direction column. */
   RowSelector(
       FileLayout layout,
       ParsedChunk parsed,
@@ -38,6 +42,7 @@ final class RowSelector {
     this.rows = rows;
     this.directed = directed;
     this.hasDirections = hasDirections;
+    addsDirections = directed && !hasDirections && layout.hasColumn(ColumnRole.DIRECTION);
     closesByWeight = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
     long[] forward = rows.weights();
     long[] reverse = directed ? rows.reverseWeights() : null;
@@ -71,10 +76,10 @@ final class RowSelector {
 
   /** Returns the stored rows, and overwrites the weights of the parsed rows that have no arc. */
   EdgeBatch selectEdges() {
-    long[] closureCodes = new long[closesByWeight ? rows.edgeIds().length : 0];
+    long[] closureCodes = new long[closesByWeight || addsDirections ? rows.edgeIds().length : 0];
     boolean hasClosures = false;
     for (int row = 0; row < closureCodes.length; row++) {
-      if (!skippedRows.get(row) && (hasDirections || rowsWithoutArc.get(row))) {
+      if (!skippedRows.get(row) && (hasDirections || addsDirections || rowsWithoutArc.get(row))) {
         closureCodes[row] = encodeClosure(row);
         hasClosures |= closureCodes[row] != 0;
       }
@@ -107,8 +112,14 @@ final class RowSelector {
   }
 
   private long encodeClosure(int row) {
-    long mask = directed ? getDirectionMask(row) : Direction.FORWARD.mask;
     long[] reverse = rows.reverseWeights();
+    if (addsDirections) {
+      // A one-way row lists its only arc, so that no weight opens the other.
+      return rows.weights()[row] == NO_ARC
+          ? ClosureCodes.REVERSE_SUSPENDED
+          : reverse == null || reverse[row] == NO_ARC ? ClosureCodes.FORWARD_SUSPENDED : 0;
+    }
+    long mask = directed ? getDirectionMask(row) : Direction.FORWARD.mask;
     boolean suspendsForward = rows.weights()[row] == NO_ARC && (mask & Direction.FORWARD.mask) != 0;
     boolean suspendsReverse =
         reverse != null && reverse[row] == NO_ARC && (mask & Direction.BACKWARD.mask) != 0;
