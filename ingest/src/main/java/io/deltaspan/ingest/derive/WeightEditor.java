@@ -146,7 +146,7 @@ final class WeightEditor {
         boolean isStored = position < edgeIds.length && edgeIds[position] == ids[row];
         if (isStored && isMatched[position]) {
           violations.addViolation(Kind.REPEATED_ID, ids[row]);
-        } else if (isStored && values[row] == ChangeTable.ADDED && closed.get(position)) {
+        } else if (isStored && isReplaced(position, values[row])) {
           removeRow(position);
           replacedRows.set(position);
         } else if (isStored && !old.isRemoved(position)) {
@@ -167,12 +167,18 @@ final class WeightEditor {
       }
     }
 
+    private boolean isReplaced(int position, long value) {
+      return value == ChangeTable.ADDED
+          ? closed.get(position)
+          : value == ChangeTable.SKIPPED && old.isRemoved(position);
+    }
+
     private void applyRow(int position, long value, long reverseValue) {
       if (value >= NO_ARC || value == ChangeTable.UNCHANGED || value == ChangeTable.CLOSED) {
         updateRow(position, value, reverseValue);
       } else if (value == ChangeTable.REMOVED) {
         removeRow(position);
-      } else if (value == ChangeTable.ADDED) {
+      } else if (value == ChangeTable.ADDED || value == ChangeTable.SKIPPED) {
         violations.addViolation(Kind.EXISTING_ID, topology.edgeIds()[position]);
       } else if (topology.sources()[position] == topology.targets()[position]) {
         // Another edge with the id of an isolated vertex's row was added after the export.

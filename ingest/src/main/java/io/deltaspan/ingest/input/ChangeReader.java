@@ -25,6 +25,8 @@ import io.deltaspan.tables.schema.TableKind;
 import io.deltaspan.tables.schema.ValueOptions;
 import io.deltaspan.tables.values.IdType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -355,21 +357,8 @@ public final class ChangeReader {
             parseOptions(table.change, request, base.columns().listAttributeNames()),
             memory.store());
     if (input.getColumns().hasEdgeIds()) {
-      router.routeRows(
-          table,
-          sink ->
-              input
-                  .getOwnChunks()
-                  .forEach(
-                      (chunk, parsed) -> {
-                        long[] edgeIds = parsed.getEdgeIds().toLongArray();
-                        long[] weights = new long[edgeIds.length];
-                        Arrays.fill(weights, ChangeTable.ADDED);
-                        table.sources.add(
-                            new KeyedChunk(
-                                chunk, parsed, memory.store().storeLongs(edgeIds)::readLongs));
-                        sink.accept(new long[][] {edgeIds, weights});
-                      }));
+      input.getOwnChunks().forEach((chunk, parsed) ->
+          table.sources.add(new KeyedChunk(chunk, parsed, memory.store().storeLongs(parsed.getEdgeIds().toLongArray())::readLongs)));
     }
     ArcCollector.Result rows =
         new ArcCollector(worker.getExchange(), input, request, directed, base.schema().columns())
@@ -383,6 +372,25 @@ public final class ChangeReader {
         .flatMap(chunk -> chunk.columns().stream())
         .forEach(column -> table.skippedEndpoints.addAll(LongArrayList.wrap(column.takeLongs())));
     table.maxEdgeId = rows.maxEdgeId();
+    if (input.getColumns().hasEdgeIds()) {
+      routeAddedIds(table);
+    }
+  }
+
+  /** Collective: sends the id of each added row to the cells that may already have it. */
+  private void routeAddedIds(ChangeTable table) {
+    LongSet storedIds = new LongOpenHashSet();
+    table.addedEdges.forEach(batch -> storedIds.addAll(LongArrayList.wrap(batch.edgeIds())));
+    router.routeRows(
+        table,
+        sink -> {
+          for (KeyedChunk source : table.sources) {
+            long[] edgeIds = source.keys().get();
+            long[] weights = new long[edgeIds.length];
+            Arrays.setAll(weights, row -> storedIds.contains(edgeIds[row]) ? ChangeTable.ADDED : ChangeTable.SKIPPED);
+            sink.accept(new long[][] {edgeIds, weights});
+          }
+        });
   }
 
   /** The vertices that a DIMACS or Matrix Market file declares are added like those of a row. */

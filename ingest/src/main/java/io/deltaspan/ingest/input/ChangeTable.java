@@ -47,6 +47,9 @@ public final class ChangeTable {
   /** Replaces the negative weight that closes an undirected edge. */
   public static final long CLOSED = -6;
 
+  /** Like {@link #ADDED}, for a row that is not stored, and so replaces no closed edge. */
+  public static final long SKIPPED = -7;
+
   public final Change change;
 
   /** The format of this table's weights, without the scale of exact sums. */
@@ -115,7 +118,7 @@ public final class ChangeTable {
 
   /** Returns whether the base must have the edge of a row with {@code weight}. */
   public static boolean requiresEdge(long weight) {
-    return weight != ADDED && weight != VERTEX_ROW;
+    return weight != ADDED && weight != SKIPPED && weight != VERTEX_ROW;
   }
 
   /** Streams the ids of this worker's rows for which not {@link #requiresEdge}. */
