@@ -20,6 +20,7 @@ import io.deltaspan.tables.rows.WeightRange;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -133,8 +134,15 @@ record FormatSelector(SnapshotLayout layout, List<ChangeTable> tables, boolean i
         WeightRange.findMaxMantissa(needsHeadroom, countEdges()), decimalCount);
   }
 
+  /**
+   * Includes the closed edges, as a load does, since an update may open them. A cut edge that is
+   * closed or removed counts once too often.
+   */
   private long countEdges() {
-    long edgeCount = layout.edgeCount();
+    long edgeCount =
+        IntStream.of(layout.cellEdgeCounts()).asLongStream().sum()
+            - layout.cutEdgeCount()
+            - Objects.requireNonNull(layout.layers()).closedEdgeCount();
     for (ChangeTable table : tables) {
       edgeCount += table.change == Change.ADD_EDGES ? table.rowCount : 0;
       edgeCount -= table.change == Change.REMOVE_EDGES ? table.rowCount : 0;

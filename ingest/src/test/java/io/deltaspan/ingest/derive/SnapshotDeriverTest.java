@@ -374,6 +374,19 @@ class SnapshotDeriverTest {
   }
 
   @Test
+  void requiresTheHeadroomOfClosedEdges() {
+    String header = "source,target,cost,reverse_cost\n";
+    String rows = "1,2,-1,-1\n".repeat(2000);
+    Map<String, Object> options = Map.of("directed", true);
+    StoredSnapshot base = StoredSnapshot.loadText(directory, header + "1,2,0.5,0.5\n" + rows, 100, 100, options);
+    StoredSnapshot expected =
+        StoredSnapshot.loadText(directory, header + "1,2,900000000000000.5,0.5\n" + rows, 100, 100, options);
+    assertThat(expected.layout().weightFormat().float64()).isTrue();
+    assertThat(derive(base, UPDATE_WEIGHTS, "id,cost\n0,900000000000000.5\n").layout().weightFormat())
+        .isEqualTo(expected.layout().weightFormat());
+  }
+
+  @Test
   void refusesToOverwriteAReverseWeightThatTheSchemaLacks() {
     ChangeScript script = new ChangeScript(directory);
     StoredSnapshot base =
