@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param closed the positions of the rows without an open arc. One without a suspended arc is
  *     removed
  * @param suspendedArcs the indexes of the arcs that only their weight closes. Without a direction
- *     column that holds for every missing arc, so only those of closed rows are listed. A
- *     one-way row that is added to such a snapshot with a direction column always lists its one
- *     arc, and no weight opens the other
+ *     column that holds for every missing arc, so only those of closed rows are listed. A one-way
+ *     row that is added to such a snapshot with a direction column always lists its one arc, and no
+ *     weight opens the other
  */
 public record CellWeights(
     long[] weights, long @Nullable [] arcCodes, BitSet closed, BitSet suspendedArcs) {

@@ -207,9 +207,13 @@ final class WeightEditor {
           !listsAllArcs
               && weightIsForward
               && suspendedArcs.get(2 * position) == suspendedArcs.get(2 * position + 1);
-      forward = updateArc(2 * position, forward, value == ChangeTable.CLOSED ? NO_ARC : value, opensAnyArc);
+      forward =
+          updateArc(
+              2 * position, forward, value == ChangeTable.CLOSED ? NO_ARC : value, opensAnyArc);
       if (weightIsForward || reverse != NO_ARC) {
-        reverse = updateArc(2 * position + 1, reverse, weightIsForward ? reverseValue : value, opensAnyArc);
+        reverse =
+            updateArc(
+                2 * position + 1, reverse, weightIsForward ? reverseValue : value, opensAnyArc);
       }
       boolean isClosed = forward == NO_ARC && reverse == NO_ARC;
       if (isClosed != wasClosed) {
@@ -236,11 +240,11 @@ final class WeightEditor {
       if (value == ChangeTable.UNCHANGED) {
         return oldWeight;
       }
-        if (oldWeight == NO_ARC && !opensAnyArc && !suspendedArcs.get(arcIndex)) {
-          boolean isPrimary = topology.sources()[arcIndex / 2] < topology.layout().getFirstGhost();
-          ignoredWeightCount += weightIsForward && value != NO_ARC && isPrimary ? 1 : 0;
-          return NO_ARC;
-        }
+      if (oldWeight == NO_ARC && !opensAnyArc && !suspendedArcs.get(arcIndex)) {
+        boolean isPrimary = topology.sources()[arcIndex / 2] < topology.layout().getFirstGhost();
+        ignoredWeightCount += weightIsForward && value != NO_ARC && isPrimary ? 1 : 0;
+        return NO_ARC;
+      }
       if (listsAllArcs) {
         suspendedArcs.set(arcIndex, value == NO_ARC);
       }

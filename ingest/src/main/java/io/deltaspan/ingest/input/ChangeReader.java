@@ -89,9 +89,7 @@ public final class ChangeReader {
                     .filter(name -> updates.stream().noneMatch(update -> update.hasColumn(name)))
                     .toList());
         if (!linkedNames.isEmpty()) {
-          updates.add(
-              readAttributes(table, linkedNames)
-                  .markAsWeights());
+          updates.add(readAttributes(table, linkedNames).markAsWeights());
         }
       }
     }
@@ -143,8 +141,10 @@ public final class ChangeReader {
             ? resolver.getValues()
             : weights.options.withAttributes(resolver.getValues().attributes()).allowAbsentArcs();
     ParsedInput input =
-        (weights == null ? reader : reader.withoutDigester()).parseFiles(request, resolver, options);
-    reader.validateTable(change, input, resolver, options, weights == null ? notes : new ArrayList<>());
+        (weights == null ? reader : reader.withoutDigester())
+            .parseFiles(request, resolver, options);
+    reader.validateTable(
+        change, input, resolver, options, weights == null ? notes : new ArrayList<>());
     new ChangeValidator(base, request, resolver, input, options).validateAttributes();
     return ValueTable.collectAttributes(worker.getExchange(), input, options, memory.store());
   }
@@ -357,8 +357,16 @@ public final class ChangeReader {
             parseOptions(table.change, request, base.columns().listAttributeNames()),
             memory.store());
     if (input.getColumns().hasEdgeIds()) {
-      input.getOwnChunks().forEach((chunk, parsed) ->
-          table.sources.add(new KeyedChunk(chunk, parsed, memory.store().storeLongs(parsed.getEdgeIds().toLongArray())::readLongs)));
+      input
+          .getOwnChunks()
+          .forEach(
+              (chunk, parsed) ->
+                  table.sources.add(
+                      new KeyedChunk(
+                          chunk,
+                          parsed,
+                          memory.store().storeLongs(parsed.getEdgeIds().toLongArray())
+                              ::readLongs)));
     }
     ArcCollector.Result rows =
         new ArcCollector(worker.getExchange(), input, request, directed, base.schema().columns())
@@ -387,7 +395,9 @@ public final class ChangeReader {
           for (KeyedChunk source : table.sources) {
             long[] edgeIds = source.keys().get();
             long[] weights = new long[edgeIds.length];
-            Arrays.setAll(weights, row -> storedIds.contains(edgeIds[row]) ? ChangeTable.ADDED : ChangeTable.SKIPPED);
+            Arrays.setAll(
+                weights,
+                row -> storedIds.contains(edgeIds[row]) ? ChangeTable.ADDED : ChangeTable.SKIPPED);
             sink.accept(new long[][] {edgeIds, weights});
           }
         });

@@ -337,10 +337,21 @@ class SnapshotColumnsTest {
       u;v;weight 1;2;5 2;3;4                    | true  | edge_id,source,target,weight 1,2,3,4.25 |  | 4.25 | 500 425
       """)
   void readsAWeightThatIsAnAttributeByTheRulesOfWeights(
-      String edges, boolean directed, String update, @Nullable String defaultWeight,
-      @Nullable String expectedWeight, String expectedMantissas) {
+      String edges,
+      boolean directed,
+      String update,
+      @Nullable String defaultWeight,
+      @Nullable String expectedWeight,
+      String expectedMantissas) {
     Map<String, Object> options =
-        new HashMap<>(Map.of("directed", directed, "attributes", List.of("weight"), "columns", List.of("weight=weight")));
+        new HashMap<>(
+            Map.of(
+                "directed",
+                directed,
+                "attributes",
+                List.of("weight"),
+                "columns",
+                List.of("weight=weight")));
     if (edges.contains(";")) {
       options.put("decimal_separator", ",");
     }
@@ -352,8 +363,10 @@ class SnapshotColumnsTest {
                 1 << 22);
     StoredSnapshot.Row row = updated.readRows().get(1L);
     assertThat(row == null ? null : row.weight()).isEqualTo(expectedWeight);
-    assertThat(CellAttributes.readColumn(updated.parts(), 0, updated.columns().getAttribute("weight")))
-        .containsExactly(Arrays.stream(expectedMantissas.split(" ")).mapToLong(Long::parseLong).toArray());
+    assertThat(
+            CellAttributes.readColumn(updated.parts(), 0, updated.columns().getAttribute("weight")))
+        .containsExactly(
+            Arrays.stream(expectedMantissas.split(" ")).mapToLong(Long::parseLong).toArray());
   }
 
   @Test

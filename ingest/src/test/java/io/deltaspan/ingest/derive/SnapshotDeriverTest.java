@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.api.Change;
+import io.deltaspan.common.Json;
 import io.deltaspan.common.PartId;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.ingest.derive.StoredSnapshot.Row;
 import java.math.BigDecimal;
@@ -359,6 +362,23 @@ class SnapshotDeriverTest {
     assertThat(base.surveyText(UPDATE_WEIGHTS, "7,0.5\n").orElseThrow().cellCount())
         .as("more decimals")
         .isEqualTo(base.layout().countCells());
+    SnapshotLayout largeLayout =
+        Json.fromTree(
+            ((ObjectNode) Json.toTree(base.layout())).put("edge_count", (1 << 20) + 1),
+            SnapshotLayout.class);
+    StoredSnapshot large =
+        new StoredSnapshot(
+            directory,
+            largeLayout,
+            base.textIds(),
+            base.schema(),
+            base.columns(),
+            base.parts(),
+            Set.of());
+    assertThat(large.surveyText(UPDATE_WEIGHTS, "7,77\n")).isPresent();
+    assertThat(large.surveyText(UPDATE_WEIGHTS, "7,0.5\n"))
+        .as("more decimals in a large base")
+        .isEmpty();
   }
 
   @Test
@@ -378,11 +398,14 @@ class SnapshotDeriverTest {
     String header = "source,target,cost,reverse_cost\n";
     String rows = "1,2,-1,-1\n".repeat(2000);
     Map<String, Object> options = Map.of("directed", true);
-    StoredSnapshot base = StoredSnapshot.loadText(directory, header + "1,2,0.5,0.5\n" + rows, 100, 100, options);
+    StoredSnapshot base =
+        StoredSnapshot.loadText(directory, header + "1,2,0.5,0.5\n" + rows, 100, 100, options);
     StoredSnapshot expected =
-        StoredSnapshot.loadText(directory, header + "1,2,900000000000000.5,0.5\n" + rows, 100, 100, options);
+        StoredSnapshot.loadText(
+            directory, header + "1,2,900000000000000.5,0.5\n" + rows, 100, 100, options);
     assertThat(expected.layout().weightFormat().float64()).isTrue();
-    assertThat(derive(base, UPDATE_WEIGHTS, "id,cost\n0,900000000000000.5\n").layout().weightFormat())
+    assertThat(
+            derive(base, UPDATE_WEIGHTS, "id,cost\n0,900000000000000.5\n").layout().weightFormat())
         .isEqualTo(expected.layout().weightFormat());
   }
 

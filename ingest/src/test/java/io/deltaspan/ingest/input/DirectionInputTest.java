@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.format.WeightFormat;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -212,16 +213,19 @@ class DirectionInputTest extends LoadFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "duckdb-reverse-cost, 0.1/7, 1200/-, -/2.25",
-    "arrow-reverse-weight, 0.1/7, 1200/-, 2.25/-",
-    "arrow-direction, 0.1/0.1, 1200/-, -/2.25",
-    "arrow-direction-float, 0.1/0.1, 1200/-, -/2.25",
-    "polars-directed, 0.1/0.1, 1200/-, 2.25/-",
-    "pandas-oneway, 0.1/0.1, 1200/-, -/2.25",
+    "duckdb-reverse-cost, 0.1/7, 1200/-, -/2.25, true",
+    "arrow-reverse-weight, 0.1/7, 1200/-, 2.25/-, false",
+    "arrow-direction, 0.1/0.1, 1200/-, -/2.25, false",
+    "arrow-direction-float, 0.1/0.1, 1200/-, -/2.25, false",
+    "polars-directed, 0.1/0.1, 1200/-, 2.25/-, false",
+    "pandas-oneway, 0.1/0.1, 1200/-, -/2.25, false",
   })
-  void readsParquet(String name, String first, String second, String third) {
-    assertThat(load(upload("a", readSample(name))).edges())
-        .filteredOn(edge -> !edge.equals("3:4>5:-/-"))
-        .containsExactly("0:1>2:" + first, "1:2>30:" + second, "2:30>1:" + third);
+  void readsParquet(String name, String first, String second, String third, boolean hasClosedRow) {
+    List<String> expected =
+        new ArrayList<>(List.of("0:1>2:" + first, "1:2>30:" + second, "2:30>1:" + third));
+    if (hasClosedRow) {
+      expected.add("3:4>5:-/-");
+    }
+    assertThat(load(upload("a", readSample(name))).edges()).containsExactlyElementsOf(expected);
   }
 }

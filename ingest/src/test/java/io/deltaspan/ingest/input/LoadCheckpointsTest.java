@@ -40,6 +40,20 @@ class LoadCheckpointsTest extends LoadFixture {
   }
 
   @Test
+  void restoresARowThatIsClosedInBothDirections() {
+    LoadRequest request =
+        createRequest(upload("edges.csv", "u,v,cost,reverse_cost\n1,2,3,4\n7,8,-1,-1\n"));
+    MemoryArtifact parts = new MemoryArtifact();
+    LoadCheckpoints.Edges stored = writeCheckpoint(request, parts);
+
+    Outcome restored =
+        runWorkers(
+            worker -> LoadCheckpoints.readEdges(worker, createMemory(worker), stored, parts));
+    assertThat(restored.edges()).containsExactly("0:1>2:3/4", "1:7>8:-/-");
+    assertThat(restored).isEqualTo(load(request));
+  }
+
+  @Test
   void restoresTheSchemaAndTheEndpointsOfSkippedRows() {
     LoadRequest request =
         createRequest(upload("edges.csv", "u,v,cost\n1,2,3\n7,8,\n"))

@@ -85,10 +85,13 @@ public record LoadDetail(
   /** Returns how a derivation from this snapshot reads its files. */
   public InputSchema recoverSchema() {
     if (schema != null) {
-      // Up to 0.3.0, only columnNames recorded the reverse weights that a derivation had set. It also
+      // Up to 0.3.0, only columnNames recorded the reverse weights that a derivation had set. It
+      // also
       // has the name of an export's empty column, so that name proves nothing.
-      return derivation != null && layout.directed() && columnNames != null
-          && !ExportHeader.REVERSE_WEIGHT.equals(columnNames.get(ColumnRole.REVERSE_WEIGHT))
+      return derivation != null
+              && layout.directed()
+              && columnNames != null
+              && !ExportHeader.REVERSE_WEIGHT.equals(columnNames.get(ColumnRole.REVERSE_WEIGHT))
           ? schema.withColumns(schema.columns().adoptReverseWeight(columnNames))
           : schema;
     }

@@ -41,9 +41,14 @@ class LoadDetailTest {
   void ignoresTheEmptyColumnOfAnExportInTheNamesOfADerivedSnapshot() {
     LoadDetail detail =
         new LoadDetail(
-            new SnapshotLayout(true, WeightFormat.INTEGER, 2, 1, 0, 0, 0, 1, new int[] {2}, new int[] {1}),
-            null, List.of(), null, Map.of(ColumnRole.REVERSE_WEIGHT, "reverse_weight"),
-            new LoadDetail.Derivation("roads", 0, false, null), InputSchema.GENERATED);
+            new SnapshotLayout(
+                true, WeightFormat.INTEGER, 2, 1, 0, 0, 0, 1, new int[] {2}, new int[] {1}),
+            null,
+            List.of(),
+            null,
+            Map.of(ColumnRole.REVERSE_WEIGHT, "reverse_weight"),
+            new LoadDetail.Derivation("roads", 0, false, null),
+            InputSchema.GENERATED);
     assertThat(detail.recoverSchema().hasWeightPerArc(true)).isFalse();
   }
 
