@@ -11,6 +11,7 @@ import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -286,11 +287,15 @@ public final class CellWalker {
   /** Walks from the vertices from {@code start} to {@code end}, which have one source. */
   private void walkSource(int source, int start, int end, TightArcs tight) {
     long sourceAddress = distances.getSourceAddress(source);
+    // Vertices that were not requested may be in the tree already. So they leave the share of the
+    // later sources, and what hasRoom requires for each pending requested vertex.
+    LongArrayList reservedArcCounts = LongArrayList.of(0);
     for (int index = end - 1; index >= start; index--) {
-      visitVertex(walk.vertices()[index], REQUESTED);
+      int vertex = walk.vertices()[index];
+      visitVertex(vertex, REQUESTED);
+      int candidateCount = countCandidates(vertex, findDescendingArc(vertex, tight), tight);
+      reservedArcCounts.add(reservedArcCounts.topLong() + 2L * candidateCount);
     }
-    // Vertices that were not requested leave the share of the later sources, and an arc for each
-    // requested one.
     int requestedCount = end - start;
     long shareEnd =
         plannedArcCount
@@ -305,7 +310,11 @@ public final class CellWalker {
           VertexAddress.pack(walk.cellIndex(), vertex) == sourceAddress
               ? NOT_EXPANDED
               : expandVertex(
-                  vertex, isRequested ? walk.maxArcCount() : shareEnd - requestedCount, tight);
+                  vertex,
+                  isRequested
+                      ? walk.maxArcCount()
+                      : shareEnd - reservedArcCounts.getLong(requestedCount),
+                  tight);
       visitedVertices.add(vertex);
       descendingArcs.add(descendingArc);
       if (descendingArc == NOT_EXPANDED) {

@@ -295,7 +295,7 @@ class RouteTracerTest {
       OracleCells cells =
           new OracleCells(graph, 1 + random.nextInt(12), hubDegree, seed, sourceIds);
       // Any single route fits twice the number of edges, and its tree's overhead.
-      long maxArcCount = random.nextBoolean() ? 3L * weights.length + 20 : Integer.MAX_VALUE;
+      long maxArcCount = random.nextBoolean() ? 2L * weights.length + 12 : Integer.MAX_VALUE;
       cells.maxSweepCount = seed % 5 == 0 ? 1 : Long.MAX_VALUE;
       cells.maxResponseArcCount = new long[] {1, 3, 20, Long.MAX_VALUE}[seed / 4 % 4];
       int targetStride = new int[] {1, 4, 30}[random.nextInt(3)];
@@ -391,6 +391,22 @@ class RouteTracerTest {
     cells.maxSweepCount = 2 * 256;
     cells.assertRoutes(detail, 1_000_000, id -> id == 1535);
     assertThat(cells.roundCount).isBetween(128, 2 * 256);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void answersRequestedVerticesBeforePrefetchingInDenseZeroWeightRegion(Detail detail) {
+    SplittableRandom random = new SplittableRandom(3);
+    LongStream edges =
+        LongStream.range(0, 10_000)
+            .flatMap(_ -> LongStream.of(random.nextInt(600), random.nextInt(600), 0));
+    OracleCells cells =
+        new OracleCells(TestGraph.fromTriples(false, edges.toArray()), 3, NO_HUBS, 0, 0);
+    cells.maxResponseArcCount = 1000;
+    cells.assertRoutes(detail, 100_000, id -> id % 20 == 1);
+    // The region has 20,000 arcs, and a round returns at most 3,000.
+    assertThat(cells.roundCount).isLessThanOrEqualTo(12);
+    assertThat(cells.arcCount).isLessThan(30_000);
   }
 
   @Test
