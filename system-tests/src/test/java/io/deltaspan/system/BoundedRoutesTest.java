@@ -132,6 +132,21 @@ class BoundedRoutesTest {
         .requireFailure(3, "a route has more than", "MiB");
   }
 
+  @Test
+  void chargesWordsOfWideDemandsBeforeAllocatingFlows() {
+    Job job = runSearch(listChainEdges(380_000, Integer::toString), Stream.of(0));
+    IntFunction<CommandResult> runWideFlows =
+        target ->
+            runFlows(
+                job,
+                writeRows(
+                    "source,vertex,demand",
+                    Stream.of("0,1000,333.3333333333333", "0," + target + ",3.3e-251")));
+    runWideFlows.apply(380_000).requireFailure(3, "a route has more than", "MiB");
+    runWideFlows.apply(200_000).requireFailure(3, "the demands and their flows need more than");
+    assertThat(runWideFlows.apply(50_000).listLines()).hasSize(50_001);
+  }
+
   /** By the manual, these take 38 of the 51 MiB. */
   @Test
   @ExpectedFailure("the exit code of the flows")

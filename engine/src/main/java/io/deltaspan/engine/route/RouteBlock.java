@@ -46,6 +46,7 @@ final class RouteBlock {
   private final long memoryBytes;
   private final long treeArcBytes;
   private final long roundArcBytes;
+  private final long consumerNodeBytes;
   private final Int2ObjectMap<RouteTree> treeOfSource = new Int2ObjectOpenHashMap<>();
 
   /** The sum of the trees' {@link RouteTree#countChargedArcs}. */
@@ -53,7 +54,13 @@ final class RouteBlock {
 
   private int round;
 
-  RouteBlock(SnapshotLayout layout, RouteCells cells, RouteOptions options, long memoryBytes) {
+  RouteBlock(
+      SnapshotLayout layout,
+      RouteCells cells,
+      RouteOptions options,
+      long memoryBytes,
+      long consumerNodeBytes) {
+    this.consumerNodeBytes = consumerNodeBytes;
     this.layout = layout;
     this.cells = cells;
     this.options = options;
@@ -63,9 +70,11 @@ final class RouteBlock {
     roundArcBytes = ArcList.estimateArcBytes(arithmetic, options);
   }
 
-  /** Returns the most arcs of all trees. */
+  /** Returns the most arcs of all trees. Their consumer reuses the memory of the rounds. */
   long getMaxArcCount() {
-    return (memoryBytes - memoryBytes / ROUND_DIVISOR) / treeArcBytes;
+    return Math.min(
+        (memoryBytes - memoryBytes / ROUND_DIVISOR) / treeArcBytes,
+        memoryBytes / (treeArcBytes + consumerNodeBytes));
   }
 
   /**

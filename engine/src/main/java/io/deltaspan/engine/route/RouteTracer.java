@@ -84,9 +84,16 @@ public final class RouteTracer {
    * Returns the number of pairs that {@code consumer} has received.
    */
   public int traceRoutes(int[] sources, long[] targets, TreeConsumer consumer) {
+    return traceRoutes(sources, targets, 0, consumer);
+  }
+
+  /** For a {@code consumer} that allocates {@code consumerNodeBytes} for each node of a tree. */
+  public int traceRoutes(
+      int[] sources, long[] targets, long consumerNodeBytes, TreeConsumer consumer) {
     int start = 0;
     while (start < sources.length) {
-      RouteBlock block = new RouteBlock(layout, cells, options, memory.getSizeBytes());
+      RouteBlock block =
+          new RouteBlock(layout, cells, options, memory.getSizeBytes(), consumerNodeBytes);
       int[] cuts = cutBlock(sources, start, block.getMaxArcCount());
       List<RouteTree> trees = new ArrayList<>();
       for (int run = 0; run + 1 < cuts.length; run++) {

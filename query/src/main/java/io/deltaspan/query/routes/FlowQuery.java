@@ -31,6 +31,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -55,8 +56,10 @@ public final class FlowQuery implements AutoCloseable {
   /**
    * A task has routed its rows up to {@code nextRow}, and had no memory for those from there to
    * {@code end}. Both are positions in the order by source.
+   *
+   * @param requiredBytes the size of the totals with the tree of {@code nextRow}
    */
-  private record RoutedRows(int nextRow, int end, int[] unreachedRows) {}
+  private record RoutedRows(int nextRow, int end, long requiredBytes, int[] unreachedRows) {}
 
   private final RouteService service;
   private final FlowRequest request;
@@ -191,16 +194,18 @@ public final class FlowQuery implements AutoCloseable {
     OrderedWindow.runTasks(
         IntStream.range(1, cuts.length).iterator(),
         service.getExecutor()::countThreads,
-        task -> submitRows(bySource.order(), cuts[task - 1], cuts[task]),
+        task -> submitRows(bySource.order(), cuts[task - 1], cuts[task], 0),
         first -> {
           Arrays.stream(first.unreachedRows()).forEach(unreachedRows::set);
           for (RoutedRows routed = first; ; ) {
-            reserveMemory(tableBytes + totals.estimateMemoryBytes());
+            long totalsBytes = Math.max(routed.requiredBytes(), totals.estimateMemoryBytes());
+            reserveMemory(tableBytes + totalsBytes);
             if (routed.nextRow() == routed.end()) {
               break;
             }
             routed =
-                Futures.awaitOrCancel(submitRows(bySource.order(), routed.nextRow(), routed.end()));
+                Futures.awaitOrCancel(
+                    submitRows(bySource.order(), routed.nextRow(), routed.end(), totalsBytes));
           }
           listener.reportProgress((double) first.end() / bySource.order().length);
         });
@@ -253,18 +258,20 @@ public final class FlowQuery implements AutoCloseable {
     return cuts.toIntArray();
   }
 
-  private Future<RoutedRows> submitRows(int[] order, int start, int end) {
+  /** The caller keeps {@code reservedBytes} for the totals until the task ends. */
+  private Future<RoutedRows> submitRows(int[] order, int start, int end, long reservedBytes) {
     return service
         .getExecutor()
         .submitTask(
             this,
             end - start,
             (long) BYTES_PER_TASK_ROW * (end - start),
-            taskMemory -> routeRows(order, start, end, taskMemory));
+            taskMemory -> routeRows(order, start, end, reservedBytes, taskMemory));
   }
 
   /** Returns early if the totals need memory, for which only the request's own thread may wait. */
-  private RoutedRows routeRows(int[] order, int start, int end, RouteTracer.Memory taskMemory) {
+  private RoutedRows routeRows(
+      int[] order, int start, int end, long reservedBytes, RouteTracer.Memory taskMemory) {
     int[] rows = Arrays.copyOfRange(order, start, end);
     int[] sources =
         KeyGroups.selectInts(sourceIndexes, KeyGroups.selectInts(table.sources(), rows));
@@ -281,18 +288,29 @@ public final class FlowQuery implements AutoCloseable {
     }
     int[] reached = reachedPairs.toIntArray();
     long[] demands = KeyGroups.selectLongs(table.demands(), KeyGroups.selectInts(rows, reached));
-    int routedCount =
+    int[] nextRow = {end};
+    long[] requiredBytes = {0};
+    LongPredicate reserver =
+        sizeBytes -> {
+          requiredBytes[0] = sizeBytes;
+          return sizeBytes <= reservedBytes
+              || (tableBytes + sizeBytes <= maxMemoryBytes
+                  && memory.tryGrowing(tableBytes + sizeBytes));
+        };
+    var _ =
         cells
             .createTracer(OPTIONS, taskMemory)
             .traceRoutes(
                 KeyGroups.selectInts(sources, reached),
                 KeyGroups.selectLongs(targets, reached),
+                totals.getFlowBytes(),
                 (tree, first, last) -> {
-                  totals.addRoutes(tree, Arrays.copyOfRange(demands, first, last));
-                  return memory.tryGrowing(tableBytes + totals.estimateMemoryBytes());
+                  boolean isAdded =
+                      totals.addRoutes(tree, Arrays.copyOfRange(demands, first, last), reserver);
+                  nextRow[0] = isAdded ? end : start + reached[first];
+                  return isAdded;
                 });
-    int nextRow = routedCount < reached.length ? start + reached[routedCount] : end;
-    return new RoutedRows(nextRow, end, unreachedRows.toIntArray());
+    return new RoutedRows(nextRow[0], end, requiredBytes[0], unreachedRows.toIntArray());
   }
 
   /** Writes the result of {@link #computeFlows}. */

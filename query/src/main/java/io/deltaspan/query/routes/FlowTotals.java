@@ -16,6 +16,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /** The exact flow of each used arc. Threads may add routes concurrently. */
@@ -52,40 +53,63 @@ final class FlowTotals {
     }
   }
 
-  /** Adds the encoded demand of each target of {@code tree} to all arcs of its route. */
-  void addRoutes(RouteTree tree, long[] demands) {
-    long[] words = arithmetic.convertWeights(demands);
+  /** Returns the size of one flow, which {@link #addRoutes} allocates for each node of a tree. */
+  long getFlowBytes() {
+    return (long) Long.BYTES * arithmetic.getWordCount();
+  }
+
+  /**
+   * Adds the encoded demand of each target of {@code tree} to all arcs of its route. Returns false
+   * and adds nothing if {@code reserver} refuses the resulting {@link #estimateMemoryBytes}.
+   */
+  boolean addRoutes(RouteTree tree, long[] demands, LongPredicate reserver) {
+    long[] words = new long[arithmetic.getWordCount()];
     long[] nodeFlows = new long[tree.getNodeCount() * arithmetic.getWordCount()];
     for (int target = 0; target < demands.length; target++) {
       int node = tree.getTargetNode(target);
-      arithmetic.addDistances(nodeFlows, node, words, target, nodeFlows, node);
+      arithmetic.convertWeight(demands[target], words, 0);
+      arithmetic.addDistances(nodeFlows, node, words, 0, nodeFlows, node);
     }
     int[] order = tree.getOrder();
     for (int index = order.length - 1; index >= 0; index--) {
       int parent = tree.getParent(order[index]);
       arithmetic.addDistances(nodeFlows, parent, nodeFlows, order[index], nodeFlows, parent);
     }
-    addFlows(tree, nodeFlows);
+    return addFlows(tree, nodeFlows, reserver);
   }
 
-  private synchronized void addFlows(RouteTree tree, long[] nodeFlows) {
+  private Long2IntOpenHashMap selectArcTable(RouteTree tree, int node) {
+    return arcOfEdge[tree.getAddress(tree.getParent(node)) < tree.getAddress(node) ? 0 : 1];
+  }
+
+  private synchronized boolean addFlows(RouteTree tree, long[] nodeFlows, LongPredicate reserver) {
+    int arcCount = edgeIds.size();
     for (int node : tree.getOrder()) {
-      long tail = tree.getAddress(tree.getParent(node));
-      long head = tree.getAddress(node);
-      int arc = arcOfEdge[tail < head ? 0 : 1].putIfAbsent(tree.getEdgeId(node), edgeIds.size());
+      arcCount += selectArcTable(tree, node).containsKey(tree.getEdgeId(node)) ? 0 : 1;
+    }
+    if (!reserver.test(estimateMemoryBytes(arcCount))) {
+      return false;
+    }
+    flows = LongArrays.grow(flows, Math.multiplyExact(arcCount, arithmetic.getWordCount()));
+    for (int node : tree.getOrder()) {
+      int arc = selectArcTable(tree, node).putIfAbsent(tree.getEdgeId(node), edgeIds.size());
       if (arc < 0) {
         arc = edgeIds.size();
         edgeIds.add(tree.getEdgeId(node));
-        tails.add(tail);
-        heads.add(head);
-        flows = LongArrays.grow(flows, edgeIds.size() * arithmetic.getWordCount());
+        tails.add(tree.getAddress(tree.getParent(node)));
+        heads.add(tree.getAddress(node));
       }
       arithmetic.addDistances(flows, arc, nodeFlows, node, flows, arc);
     }
+    return true;
   }
 
   synchronized long estimateMemoryBytes() {
-    return edgeIds.size() * (BYTES_PER_ARC + 2L * Long.BYTES * arithmetic.getWordCount());
+    return estimateMemoryBytes(edgeIds.size());
+  }
+
+  private long estimateMemoryBytes(int arcCount) {
+    return arcCount * (BYTES_PER_ARC + 2 * getFlowBytes());
   }
 
   /** Writes the arcs by edge id, once all routes are added. */
