@@ -13,6 +13,13 @@ public final class StallDetector {
   public final class Operation implements AutoCloseable {
     private Operation() {}
 
+    /** Restarts the age of an operation that has many steps. */
+    public void recordProgress() {
+      synchronized (StallDetector.this) {
+        startTimes.putLast(this, polledTime);
+      }
+    }
+
     @Override
     public void close() {
       synchronized (StallDetector.this) {

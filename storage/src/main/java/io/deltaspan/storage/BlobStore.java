@@ -70,7 +70,7 @@ public final class BlobStore {
       DurableFiles.createDirectories(directory);
       // A killed process may have renamed a file without syncing the directory.
       DurableFiles.syncDirectory(directory);
-      for (Path file : scanDirectory(blobs, damagedBlobs)) {
+      for (Path file : scanDirectory(blobs, damagedBlobs, () -> {})) {
         Files.delete(file);
       }
       space = new BlobSpace(directory);
@@ -251,11 +251,13 @@ public final class BlobStore {
   /**
    * Removes from the listing the copies whose files have been deleted by another program, and has
    * the scrubber verify files that have returned. Creates a deleted directory again.
+   *
+   * @param progressListener runs for each file
    */
-  void findDeletedFiles() {
+  void findDeletedFiles(Runnable progressListener) {
     BlobIndex files = new BlobIndex();
     try {
-      scanDirectory(files, new BlobIndex());
+      scanDirectory(files, new BlobIndex(), progressListener);
     } catch (NoSuchFileException _) {
       restoreDirectory();
     } catch (IOException failure) {
@@ -263,6 +265,7 @@ public final class BlobStore {
     }
     long deletedCount = 0;
     for (BlobId id : blobs.iterateBlobs()) {
+      progressListener.run();
       if (!files.containsBlob(id) && Files.notExists(resolveFile(id, "")) && blobs.removeBlob(id)) {
         deletedCount++;
       }
@@ -271,8 +274,9 @@ public final class BlobStore {
       LOG.warn("lost {} copies: their files were deleted from {}", deletedCount, directory);
       lossCount.addAndGet(deletedCount);
     }
-    space.recountBytes(getListingVersion(), this::streamFiles);
+    space.recountBytes(getListingVersion(), () -> streamFiles().peek(_ -> progressListener.run()));
     for (BlobId id : files.iterateBlobs()) {
+      progressListener.run();
       if (!pendingWrites.containsKey(id)
           && !blobs.containsBlob(id)
           && Files.exists(resolveFile(id, ""))) {
@@ -388,10 +392,11 @@ public final class BlobStore {
   }
 
   /** Adds each blob file to one of the indexes, and returns the files of unfinished writes. */
-  private List<Path> scanDirectory(BlobIndex intact, BlobIndex damaged) throws IOException {
+  private List<Path> scanDirectory(BlobIndex intact, BlobIndex damaged, Runnable progressListener) throws IOException {
     List<Path> temporaryFiles = new ArrayList<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
       for (Path file : files) {
+        progressListener.run();
         String name = String.valueOf(file.getFileName());
         Matcher match = FILE_NAME.matcher(name);
         if (match.matches()) {

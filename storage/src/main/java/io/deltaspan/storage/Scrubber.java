@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rereads every local blob from the device, so that damage is found before a read needs it. One
- * thread reads, one lists the directory to find deleted files sooner than a pass would, and one
- * notices a read that hangs.
+ * thread reads, and lists the directory to find deleted files sooner than a pass would. Another
+ * notices when that thread hangs.
  */
 public final class Scrubber implements AutoCloseable {
   private interface Round {
@@ -92,7 +92,9 @@ public final class Scrubber implements AutoCloseable {
       for (BlobId id : ids) {
         try {
           verifyBlob(id);
-          store.markReadable(id);
+          try (var _ = stalls.startOperation()) {
+            store.markReadable(id);
+          }
         } catch (DeltaspanException | OutOfMemoryError failure) {
           LOG.debug("cannot scrub {}", id, failure);
         }
@@ -121,8 +123,8 @@ public final class Scrubber implements AutoCloseable {
     while (nextListingNanos - endNanos < 0) {
       TimeUnit.NANOSECONDS.sleep(nextListingNanos - System.nanoTime());
       long startNanos = System.nanoTime();
-      try {
-        store.findDeletedFiles();
+      try (StallDetector.Operation listing = stalls.startOperation()) {
+        store.findDeletedFiles(listing::recordProgress);
       } catch (DeltaspanException failure) {
         LOG.debug("cannot look for deleted files", failure);
       }

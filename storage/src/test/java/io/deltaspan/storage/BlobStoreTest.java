@@ -112,11 +112,11 @@ class BlobStoreTest {
     store.writeBlob(ID, createContent(10));
     store.writeBlob(new BlobId(7, 1), createContent(10));
     Files.delete(blobDirectory.resolve("7-1.blob"));
-    store.findDeletedFiles();
+    store.findDeletedFiles(() -> {});
     assertThat(store.listBlobs()).containsExactly(ID);
 
     Files.move(blobDirectory, directory.resolve("moved"));
-    store.findDeletedFiles();
+    store.findDeletedFiles(() -> {});
     assertThat(store.listBlobs()).isEmpty();
     assertThat(store.getLossCount()).isEqualTo(2);
   }

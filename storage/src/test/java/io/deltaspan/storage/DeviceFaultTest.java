@@ -88,6 +88,15 @@ class DeviceFaultTest {
     }
   }
 
+  @Test
+  void noCopyCountsWhileTheListingHangs() throws Exception {
+    Files.move(directory, root.resolve("moved"));
+    try (var _ = TestDevice.hangFile(Files.createFile(directory));
+        var _ = new Scrubber(store, LONG, SHORT, () -> 1)) {
+      waitUntil("the listing is empty", () -> store.listBlobs().isEmpty());
+    }
+  }
+
   /** The modification time stays, as after a fault of the device. */
   @Test
   @ExpectedFailure("the copies that count")
@@ -96,7 +105,7 @@ class DeviceFaultTest {
     byte[] stored = Files.readAllBytes(file);
     stored[stored.length / 2] ^= 1;
     Files.setLastModifiedTime(Files.write(file, stored), modifiedAt);
-    store.findDeletedFiles();
+    store.findDeletedFiles(() -> {});
     List<BlobId> countedIds = store.listBlobs();
 
     assertThatThrownBy(() -> store.readRange(ID, 0, content.length));
@@ -125,7 +134,7 @@ class DeviceFaultTest {
         "the reader opens the file",
         () -> Arrays.toString(reader.getStackTrace()).contains("RandomAccessFile.open0"));
     Files.delete(file);
-    store.findDeletedFiles();
+    store.findDeletedFiles(() -> {});
     store.writeBlob(ID, content);
     try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
       reader.join();
@@ -182,7 +191,7 @@ class DeviceFaultTest {
   void deletedDirectoryIsNotFullAndReturningFilesCountAgain() throws Exception {
     Path moved = Files.move(directory, root.resolve("moved"));
     assertThat(store.getSpace().getFreeBytes()).isPositive();
-    store.findDeletedFiles();
+    store.findDeletedFiles(() -> {});
     assertThat(directory).isEmptyDirectory();
     assertThat(store.listBlobs()).isEmpty();
 
