@@ -13,5 +13,5 @@ Waits for the network count at most 30 ms of each delay of the node's own I/O th
 
 **Tests.** `GrayFailureTest.keepsALeaderWhoseIoThreadsAreBusy` and `excludesANodeThatOnlyTheLeaderReaches`, `BusyEndpointTest`, `SlowNodesTest`.
 
-**Cost.** Up to four test connections for each check that does not pass within 100 ms. A busy node that accepts no connection at all is found only by three failed attempts.
+**Cost.** Up to four test connections for each check that does not pass within 100 ms. A busy node that accepts no connection at all [is found later](busy-leader-link-never-named.md).
 The 25% is a guess: the leader has not been profiled at 400 nodes.

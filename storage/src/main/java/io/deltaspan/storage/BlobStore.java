@@ -392,7 +392,8 @@ public final class BlobStore {
   }
 
   /** Adds each blob file to one of the indexes, and returns the files of unfinished writes. */
-  private List<Path> scanDirectory(BlobIndex intact, BlobIndex damaged, Runnable progressListener) throws IOException {
+  private List<Path> scanDirectory(BlobIndex intact, BlobIndex damaged, Runnable progressListener)
+      throws IOException {
     List<Path> temporaryFiles = new ArrayList<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
       for (Path file : files) {

@@ -58,6 +58,7 @@ public final class HealthAgent {
   private static final Duration LATE_PING = Duration.ofMillis(80);
   private static final Duration LATE_TRANSFER = Duration.ofMillis(125);
   private static final Duration IDLE_WINDOW = Duration.ofMillis(100);
+  private static final Duration BUSY_WINDOW = Duration.ofSeconds(2);
   private static final Duration REACH_TIMEOUT = Duration.ofMillis(300);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
 
@@ -368,15 +369,26 @@ public final class HealthAgent {
     return answers.keySet().toArray(String[]::new);
   }
 
+  /**
+   * Returns once this node has had time to accept a connection: soon if it is idle, and after
+   * {@link #BUSY_WINDOW} if its I/O threads have kept serving their sockets.
+   */
   private boolean confirmIdle() {
     MachineCounters startCounters = MachineCounters.readCounters();
     long startNanos = System.nanoTime();
-    long countedNanos = measureNetworkWait(new CompletableFuture<>(), scaleDuration(IDLE_WINDOW));
-    if (System.nanoTime() - startNanos > countedNanos + MAX_POLL_DELAY.toNanos()
-        || startCounters.readIncrease().isProcessorBusy()) {
-      throw new DeltaspanException(ErrorCode.UNAVAILABLE, endpoint.getAddress() + " is busy");
+    CompletableFuture<?> never = new CompletableFuture<>();
+    long countedNanos = measureNetworkWait(never, scaleDuration(IDLE_WINDOW));
+    if (System.nanoTime() - startNanos <= countedNanos + MAX_POLL_DELAY.toNanos()
+        && !startCounters.readIncrease().isProcessorBusy()) {
+      return true;
     }
-    return true;
+    while (System.nanoTime() - startNanos < scaleDuration(BUSY_WINDOW) * 3 / 2) {
+      if (countedNanos >= scaleDuration(BUSY_WINDOW)) {
+        return true;
+      }
+      countedNanos += measureNetworkWait(never, IDLE_WINDOW.toNanos());
+    }
+    throw new DeltaspanException(ErrorCode.UNAVAILABLE, endpoint.getAddress() + " is busy");
   }
 
   private CompletableFuture<byte[]> sendEcho(String address, int sizeBytes) {

@@ -61,6 +61,14 @@ class BusyEndpointTest {
         .hasMessageContaining("is busy");
   }
 
+  @Test
+  void confirmsThatItCouldAcceptAConnectionAfterAShortDelay() {
+    node.setTimeoutScale(3);
+    blockIoThread(Duration.ofMillis(500));
+
+    assertThat(callNode(HealthProtocol.CONFIRM_IDLE, true)).isTrue();
+  }
+
   private NettyEndpoint startEndpoint() {
     NettyEndpoint endpoint =
         NettyEndpoint.start("127.0.0.1:0", "127.0.0.1:0", credentials, false, 1, 1);
@@ -68,13 +76,17 @@ class BusyEndpointTest {
     return endpoint;
   }
 
-  /** Returns once the node's I/O thread is blocked, as it is for the next 2 s. */
   private void blockIoThread() {
+    blockIoThread(Duration.ofSeconds(2));
+  }
+
+  /** Returns once the node's I/O thread is blocked, as it is for {@code duration}. */
+  private void blockIoThread(Duration duration) {
     CompletableFuture<Boolean> start = new CompletableFuture<>();
     Runnable block =
         () -> {
           start.complete(true);
-          LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
+          LockSupport.parkNanos(duration.toNanos());
         };
     var _ = node.getNetwork().scheduleOnce(block, Duration.ZERO);
     start.join();
