@@ -50,6 +50,6 @@ public record LoadedEdges(
             ? 0
             : 2
                 * VertexNames.WRITING_COPY_COUNT
-                * Math.max(0, names.getMeanNameBytes() - SHORT_NAME_BYTES));
+                * Math.max(0, names.getLongNameBytes() - SHORT_NAME_BYTES));
   }
 }

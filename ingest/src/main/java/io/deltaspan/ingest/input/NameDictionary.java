@@ -65,6 +65,12 @@ public final class NameDictionary {
   /** The names that a worker fetches for its cells at once take this share of its budget. */
   private static final int BUDGET_PER_FETCHED_BYTE = 8;
 
+  /** The names of one cell may take this share of the budget. */
+  private static final long BUDGET_PER_CELL_NAME_BYTE = 4 * VertexNames.WRITING_COPY_COUNT;
+
+  /** A name follows its length, which has up to two bytes. */
+  private static final int MAX_STORED_NAME_BYTES = EndpointColumns.MAX_NAME_BYTES + 2;
+
   private final Exchange exchange;
   private final LoadMemory memory;
   private final SpillStore store;
@@ -87,7 +93,7 @@ public final class NameDictionary {
   /** The received bytes that were dropped, after {@link #names} had filled the budget. */
   private long droppedBytes;
 
-  private long meanNameBytes;
+  private long longNameBytes;
 
   private NameDictionary(Exchange exchange, LoadMemory memory, int seed) {
     this.memory = memory;
@@ -118,7 +124,9 @@ public final class NameDictionary {
           exchange,
           () -> dictionary.reserveNames(dictionary.names.getSize() + dictionary.droppedBytes));
       if (!Reductions.matchAny(exchange, dictionary.hasCollision)) {
-        dictionary.measureNames(dictionary.names.getSize(), dictionary.offsetOfKey.size());
+        long[] countOfSize = new long[MAX_STORED_NAME_BYTES + 1];
+        countNames(dictionary.names.getArray(), dictionary.names.getSize(), countOfSize);
+        dictionary.measureNames(countOfSize);
         return dictionary;
       }
     }
@@ -130,7 +138,7 @@ public final class NameDictionary {
   static NameDictionary restoreNames(
       Exchange exchange, LoadMemory memory, int seed, Iterator<ByteReader> frames) {
     NameDictionary dictionary = new NameDictionary(exchange, memory, seed);
-    long[] sentCount = {0};
+    long[] countOfSize = new long[MAX_STORED_NAME_BYTES + 1];
     exchange.exchangeRecords(
         outbox ->
             frames.forEachRemaining(
@@ -139,14 +147,14 @@ public final class NameDictionary {
                     byte[] name = frame.getByteArray();
                     long key = TextIds.computeKey(seed, name, 0, name.length);
                     outbox.beginRecord(dictionary.getOwner(key)).putByteArray(name);
-                    sentCount[0]++;
                   }
                 }),
         (_, records) -> {
           byte[] frame = records.getBytes(records.getRemaining());
           dictionary.storedNames.appendBytes(frame, 0, frame.length);
+          countNames(frame, frame.length, countOfSize);
         });
-    dictionary.measureNames(dictionary.storedNames.getSize(), sentCount[0]);
+    dictionary.measureNames(countOfSize);
     return dictionary;
   }
 
@@ -175,15 +183,33 @@ public final class NameDictionary {
     memory.limitStore(GROWTH_FACTOR * sizeBytes);
   }
 
-  /** Collective. */
-  private void measureNames(long ownBytes, long ownCount) {
-    long[] sums = exchange.allReduce(new long[] {ownBytes, ownCount}, Exchange.Reducer.SUM);
-    meanNameBytes = Math.ceilDiv(sums[0], Math.max(1, sums[1]));
+  private static void countNames(byte[] bytes, int length, long[] countOfSize) {
+    for (int start = 0, end; start < length; start = end) {
+      end = findEnd(bytes, start);
+      countOfSize[Math.min(end - start, MAX_STORED_NAME_BYTES)]++;
+    }
   }
 
-  /** Returns the mean size of all workers' names. */
-  long getMeanNameBytes() {
-    return meanNameBytes;
+  /** Collective. */
+  private void measureNames(long[] ownCountOfSize) {
+    long[] countOfSize = exchange.allReduce(ownCountOfSize, Exchange.Reducer.SUM);
+    long cellBytes = memory.budgetBytes() / BUDGET_PER_CELL_NAME_BYTE;
+    long totalBytes = 0;
+    long totalCount = 0;
+    for (int size = MAX_STORED_NAME_BYTES; size > 0 && totalBytes < cellBytes; size--) {
+      long count = Math.min(countOfSize[size], Math.ceilDiv(cellBytes - totalBytes, size));
+      totalBytes += count * size;
+      totalCount += count;
+    }
+    longNameBytes = Math.ceilDiv(totalBytes, Math.max(1, totalCount));
+  }
+
+  /**
+   * Returns the mean size of as many of all workers' longest names as fill one cell, since they may
+   * be neighbors.
+   */
+  long getLongNameBytes() {
+    return longNameBytes;
   }
 
   public int getSeed() {
@@ -275,7 +301,7 @@ public final class NameDictionary {
     memory.reserveBytes(
         2L * storedNames.getSize(), "storing the text ids", "shorten the ids, add nodes");
     long fetchedBytes =
-        meanNameBytes * keyCountOfCell.values().stream().mapToLong(count -> count).sum();
+        longNameBytes * keyCountOfCell.values().stream().mapToLong(count -> count).sum();
     memory.limitStore(2L * storedNames.getSize() + VertexNames.WRITING_COPY_COUNT * fetchedBytes);
     names = new ByteWriter(storedNames.getSize() + 1);
     addNames(storedNames.takeBytes());
@@ -292,7 +318,7 @@ public final class NameDictionary {
     List<SortedMap<Integer, SpillBuffer>> groups = new ArrayList<>();
     long freeBytes = 0;
     for (Map.Entry<Integer, SpillBuffer> cell : keysOfCell.entrySet()) {
-      long cellBytes = meanNameBytes * keyCountOfCell.getOrDefault(cell.getKey(), 0);
+      long cellBytes = longNameBytes * keyCountOfCell.getOrDefault(cell.getKey(), 0);
       if (groups.isEmpty() || cellBytes > freeBytes) {
         groups.add(new TreeMap<>());
         freeBytes = memory.budgetBytes() / BUDGET_PER_FETCHED_BYTE;

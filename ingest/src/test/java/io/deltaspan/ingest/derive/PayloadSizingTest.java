@@ -77,6 +77,17 @@ class PayloadSizingTest {
   }
 
   @Test
+  void sizesCellsByLongTextIdsThatAreNeighbors() {
+    String text =
+        joinRows(HEADER, 8000, PayloadSizingTest::formatLongRow)
+            + joinRows("", 100_000, row -> "v" + row + ",v" + (row + 1) + ",1");
+    StoredSnapshot snapshot = loadText(text, UNDIRECTED, BUDGET_BYTES);
+    assertThat(snapshot.readCells())
+        .map(cell -> snapshot.listNames(cell.topology()).stream().mapToInt(String::length).sum())
+        .allSatisfy(nameBytes -> assertThat(nameBytes).isLessThan(2_500_000));
+  }
+
+  @Test
   void refusesMoreTextIdsThanTheBudgetHolds() {
     String text = joinRows(HEADER, 6000, PayloadSizingTest::formatLongRow);
     assertThatThrownBy(() -> loadText(text, UNDIRECTED, 2 << 20))
