@@ -11,4 +11,4 @@ A cell does not know what the tree has, so each round sent the same region again
 
 **Test.** `RouteTracerTest.answersRequestedVerticesBeforePrefetchingInDenseZeroWeightRegion`: 7 rounds and 20,284 arcs, against 69 and 188,941 without the fix.
 
-**Cost.** Two more scans of each requested vertex's incoming arcs, which were not timed.
+**Cost.** Two more scans of each requested vertex's incoming arcs, which were not timed. The routes above take 2.6 s, against 1.1 s in 0.3.0 (one run each, on a shared host); the rest of that difference was not profiled.
