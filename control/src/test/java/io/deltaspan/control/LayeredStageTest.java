@@ -188,6 +188,19 @@ class LayeredStageTest {
         .doesNotContain(lostId);
   }
 
+  /** Directories have the name of the manifest's file on all nodes that lack it. */
+  @Test
+  void derivesFromABaseWhoseManifestCannotBeRestored() {
+    int index = base.getLayer(0).partCount();
+    String fileName = base.artifactId() + "-" + index + ".blob";
+    for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+      var _ = cluster.getDirectory(nodeIndex).resolve("blobs", fileName, "entry").toFile().mkdirs();
+    }
+    cluster.killNode(findNodeIndex(base.findReplicaNodeIds(index)[0]));
+    ArtifactRecord derived = deriveSnapshot("first", "base", 0);
+    derived.streamPartIds().forEach(part -> assertCopiesExist(derived, part));
+  }
+
   @Test
   void doesNotCountTheCopiesOfANodeThatHasJustBeenCutOff() {
     int leaderIndex = cluster.getLeaderIndex();

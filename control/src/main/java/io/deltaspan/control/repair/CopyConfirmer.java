@@ -45,13 +45,16 @@ public record CopyConfirmer(
 
   /**
    * Returns once {@code shared} and {@code written} have all copies, or fails with {@code
-   * UNAVAILABLE}.
+   * UNAVAILABLE}. The last round omits shared manifests: no read needs them, and unlike a part,
+   * none can be written again under another id.
    *
    * @param openNanos the probe clock before which no answer of a node with shared blobs counts
    */
   void confirmCopies(Supplier<List<SharedBlob>> shared, WrittenCopies written, long openNanos) {
-    for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-      if (runRound(shared, written, openNanos)) {
+    Supplier<List<SharedBlob>> sharedParts =
+        () -> shared.get().stream().filter(blob -> !blob.isManifest()).toList();
+    for (int round = 1; round <= MAX_ROUND_COUNT; round++) {
+      if (runRound(round < MAX_ROUND_COUNT ? shared : sharedParts, written, openNanos)) {
         return;
       }
     }

@@ -52,7 +52,11 @@ public record SharedCopies(
     Reconciler reconciler) {
 
   /** {@code partId} is {@link #MANIFEST_PART_ID} for a manifest. */
-  record SharedBlob(int partId, BlobId blobId, int[] namedIds) {}
+  record SharedBlob(int partId, BlobId blobId, int[] namedIds) {
+ boolean isManifest() {
+ return partId == MANIFEST_PART_ID;
+ }
+ }
 
   private static final int MANIFEST_PART_ID = -1;
 
@@ -92,7 +96,7 @@ public record SharedCopies(
     // A manifest describes its own artifact, so no other can store it.
     List<SharedBlob> shortages =
         listShortages(listSharedBlobs(assignment, parts), current).stream()
-            .filter(shortage -> shortage.partId() != MANIFEST_PART_ID)
+            .filter(shortage -> !shortage.isManifest())
             .toList();
     if (shortages.isEmpty()) {
       return parts;
@@ -175,7 +179,7 @@ public record SharedCopies(
         .filter(
             blob ->
                 !view.isReplicated(selectHolders(blob.blobId(), blob.namedIds(), view, soundIds)))
-        .filter(blob -> blob.partId() != MANIFEST_PART_ID || selectSources(blob, view).length > 0)
+        .filter(blob -> !blob.isManifest() || selectSources(blob, view).length > 0)
         .toList();
   }
 
