@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
+import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.Json;
 import java.io.BufferedReader;
@@ -165,7 +166,8 @@ class RequestLimitsTest {
   }
 
   /** On a path of unit edges, so that each row's distance follows from its ids. */
-  private static Job searchPath(int vertexCount, int idBytes, int depotCount) {
+  private static Job searchPath(
+      ProcessCluster cluster, int vertexCount, int idBytes, int depotCount) {
     IntFunction<String> formatId =
         vertex ->
             vertex < depotCount ? "D" + vertex : "x".repeat(idBytes - 7) + "%07d".formatted(vertex);
@@ -185,8 +187,8 @@ class RequestLimitsTest {
   }
 
   /** Checks that the rows have distinct ids, which differ by the distance or weight. */
-  private static void checkExport(Job job, long expectedRowCount, boolean isNearest)
-      throws Exception {
+  private static void checkExport(
+      ProcessCluster cluster, Job job, long expectedRowCount, boolean isNearest) throws Exception {
     Pipe pipe = Pipe.open();
     FutureTask<Boolean> download =
         new FutureTask<>(
@@ -224,23 +226,39 @@ class RequestLimitsTest {
 
   @Test
   void exportsLongIdsFromShortDepots() throws Exception {
-    checkExport(searchPath(22_500, 200, 150), 150 * 22_500, false);
+    checkExport(cluster, searchPath(cluster, 22_500, 200, 150), 150 * 22_500, false);
   }
 
+  /** Only a larger node loads so many long ids into one cell. It then restarts with 512 MiB. */
   @Test
   void cutsTheRowsOfOneSourceAndOfAForest() throws Exception {
-    Job job = searchPath(30_000, 1000, 2);
-    String plan =
-        cluster
-            .sendAsRoot(
-                cluster.createRequest(
-                    "POST", "/v1/jobs/" + job.jobId() + "/export-plan", "{\"sources\": [\"D0\"]}"),
-                HttpResponse.BodyHandlers.ofString())
-            .body();
-    assertThat(Json.MAPPER.readValue(plan, ExportPlan.class).cells())
-        .anyMatch(cell -> cell.pieceCount() > 1);
-    checkExport(job, 2 * 30_000, false);
-    checkExport(job, 30_000, true);
-    checkExport(cluster.runJob("mst", job.snapshot()), 30_000 - 1, false);
+    int vertexCount = 27_000;
+    try (ProcessCluster resized =
+        new ProcessCluster(
+            "large-cell",
+            "--nodes=1",
+            "--fault-tolerance=0",
+            "--threads-per-node=1",
+            "--memory-per-node=3g")) {
+      Job job = searchPath(resized, vertexCount, 1000, 2);
+      resized.getLauncher().getNodes().forEach(LocalNode::kill);
+      resized.startNodes("--memory-per-node=512m");
+      assertThat(resized.getStatus().nodes().getFirst().memoryBytes())
+          .isLessThanOrEqualTo(512 << 20);
+      String plan =
+          resized
+              .sendAsRoot(
+                  resized.createRequest(
+                      "POST",
+                      "/v1/jobs/" + job.jobId() + "/export-plan",
+                      "{\"sources\": [\"D0\"]}"),
+                  HttpResponse.BodyHandlers.ofString())
+              .body();
+      assertThat(Json.MAPPER.readValue(plan, ExportPlan.class).cells())
+          .anyMatch(cell -> cell.pieceCount() > 1);
+      checkExport(resized, job, 2 * vertexCount, false);
+      checkExport(resized, job, vertexCount, true);
+      checkExport(resized, resized.runJob("mst", job.snapshot()), vertexCount - 1, false);
+    }
   }
 }

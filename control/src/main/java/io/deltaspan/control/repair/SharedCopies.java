@@ -53,10 +53,10 @@ public record SharedCopies(
 
   /** {@code partId} is {@link #MANIFEST_PART_ID} for a manifest. */
   record SharedBlob(int partId, BlobId blobId, int[] namedIds) {
- boolean isManifest() {
- return partId == MANIFEST_PART_ID;
- }
- }
+    boolean isManifest() {
+      return partId == MANIFEST_PART_ID;
+    }
+  }
 
   private static final int MANIFEST_PART_ID = -1;
 
