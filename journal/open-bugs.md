@@ -18,6 +18,8 @@ so some show the cause instead of the symptom. The linked entry says what was tr
 | [Slow near the least memory](bugs/cell-decoded-per-source.md) | `SmallHeapTest.keepsItsBatchCountNearTheLeastMemory` | The number of waves |
 | [One source waits beside a large stage](bugs/waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStageOfAnotherSnapshot` | Planted shares |
 | [Demands take more memory than documented](bugs/route-limits-below-documented.md) | `BoundedRoutesTest.sumsFlowsOfManyDistinctVerticesWithinTheDocumentedMemory` | Distinct ids only |
+| [Two ambiguous headers of pairs](bugs/ambiguous-headers-of-pairs.md) | `PairListTest.refusesACommentedHeaderOfUnknownNamesBetweenSpaces` and `refusesACompetingColumnWhoseFirstValuesAreWords` | |
+| [An export of 0.3.0 does not resume](bugs/old-export-cannot-resume.md) | `ExportPublisherTest.resumesACommitWhosePartsHaveNoClaim` | |
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
 
 ## Without a test
@@ -25,4 +27,8 @@ so some show the cause instead of the symptom. The linked entry says what was tr
 | Bug | Why |
 |---|---|
 | [Running voters of a forgotten confirmation are named as absent](bugs/forgotten-higher-generation.md) | It is a limit of that fix |
+| [A row with which all files start](bugs/skip-lines-drops-part-rows.md) | Nothing tells it from the header that the option asks to skip |
+| [One-way edges that 0.3.0 added](bugs/added-oneway-opens.md) | Their direction was not stored, so no fix is possible |
+| [A silent bucket holds up loads](bugs/hung-import-blocks-other-loads.md) | Known from the code only |
+| [A link that passes only tiny messages](bugs/slow-link-blocks-recovery.md) | Known from the code only |
 | [A connection that closed](bugs/rare-consensus-failures.md) | It was seen once, with no known trigger, and not reproduced |

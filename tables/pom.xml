@@ -73,6 +73,12 @@
       <artifactId>native-linux-aarch64</artifactId>
       <version>${brotli.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

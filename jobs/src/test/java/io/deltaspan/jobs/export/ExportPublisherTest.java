@@ -9,6 +9,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.filestore.FileStore;
 import io.deltaspan.filestore.S3FileStore;
+import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.S3Request;
 import io.deltaspan.testing.S3Server;
 import java.io.IOException;
@@ -211,6 +212,15 @@ class ExportPublisherTest {
     assertThat(delayed.get()).isNotNull();
     assertThat(store.listFiles("a")).isEmpty();
     commitDraft(writeDraft("b", "z"));
+  }
+
+  /** Release 0.3.0 copied its parts without a claim. */
+  @Test
+  @ExpectedFailure("the failure of the commit")
+  void resumesACommitWhosePartsHaveNoClaim() throws IOException {
+    ExportPublisher export = writeDraft("a", "x");
+    store.writeFile("a/part-0.csv", output -> output.write('x'));
+    assertThat(catchThrowable(() -> commitDraft(export))).as("the failure of the commit").isNull();
   }
 
   @Test

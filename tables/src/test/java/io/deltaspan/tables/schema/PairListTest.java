@@ -2,9 +2,11 @@ package io.deltaspan.tables.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.deltaspan.tables.parquet.ParquetColumn;
 import io.deltaspan.tables.parquet.ParquetRowWriter;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -198,6 +200,21 @@ class PairListTest {
       })
   void refusesNamesThatLeaveTheVertexColumnsOpen(String text, String expected) {
     assertThatThrownBy(() -> readText(text, true)).hasMessageContaining(expected);
+  }
+
+  @Test
+  @ExpectedFailure("the refusal")
+  void refusesACommentedHeaderOfUnknownNamesBetweenSpaces() {
+    assertThat(catchThrowable(() -> readText("# store warehouse pallets/1 2 3/", true)))
+        .as("the refusal")
+        .isNotNull();
+  }
+
+  @Test
+  @ExpectedFailure("the refusal")
+  void refusesACompetingColumnWhoseFirstValuesAreWords() {
+    String text = "depot,customer,tons,nearest_node/" + "1,2,3,unknown/".repeat(200) + "1,3,3,7/";
+    assertThat(catchThrowable(() -> readText(text, true))).as("the refusal").isNotNull();
   }
 
   @ParameterizedTest
