@@ -1,5 +1,7 @@
 package io.deltaspan.ingest.input;
 
+import java.util.Objects;
+import io.deltaspan.runtime.Collectives;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
@@ -89,7 +91,9 @@ public final class ChangeReader {
                     .filter(name -> updates.stream().noneMatch(update -> update.hasColumn(name)))
                     .toList());
         if (!linkedNames.isEmpty()) {
-          updates.add(readAttributes(table, linkedNames).markAsWeights());
+          // Without a default weight, the row of an isolated vertex has an empty field anyway.
+          long[] vertexRowIds = table.options.defaultWeight() == null ? new long[0] : Collectives.gatherSorted(worker.getExchange(), table.vertexRowIds.toLongArray());
+          updates.add(readAttributes(table, linkedNames).markAsWeights(vertexRowIds));
         }
       }
     }
@@ -127,13 +131,14 @@ public final class ChangeReader {
     Change change = weights == null ? Change.UPDATE_ATTRIBUTES : weights.change;
     LoadRequest selected = reader.request.selectChange(change);
     // The option may describe the new weights too.
-    LoadRequest request =
-        selected.withField(
-            "columns",
-            Stream.ofNullable(selected.columns())
-                .flatMap(List::stream)
-                .filter(entry -> entry.matches("\\s*(edge_id|row_names)\\s*=.*"))
-                .toList());
+    List<String> entries = Objects.requireNonNullElse(selected.columns(), List.of());
+    List<String> idEntries = new ArrayList<>(entries.stream().filter(entry -> entry.matches("\\s*(edge_id|row_names)\\s*=.*")).toList());
+    String idName = weights == null ? "" : weights.columnNames.getOrDefault(ColumnRole.EDGE_ID, "");
+    if (weights != null && !entries.isEmpty() && (idEntries.isEmpty() || (!idName.isEmpty() && idEntries.stream().noneMatch(entry -> entry.strip().startsWith("edge_id"))))) {
+      // It may have selected the ids of the weights by their position, or in another spelling.
+      idEntries.add("edge_id=" + idName);
+    }
+    LoadRequest request = selected.withField("columns", idEntries);
     ColumnResolver resolver =
         createResolver(Change.UPDATE_ATTRIBUTES, request, base.schema().columns(), names);
     ValueOptions options =

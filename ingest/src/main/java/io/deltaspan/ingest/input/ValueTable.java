@@ -45,6 +45,7 @@ public final class ValueTable {
   private final List<KeyedChunk> sources = new ArrayList<>();
   private long firstEdgeId;
   private boolean holdsWeights;
+  private long[] skippedKeys = new long[0];
 
   private ValueTable(Exchange exchange, ParsedInput input, AttributeColumns attributes) {
     this.exchange = exchange;
@@ -163,8 +164,9 @@ public final class ValueTable {
     return index >= 0 && source.parsed().getAttributeColumns()[index] != AttributeColumns.NO_COLUMN;
   }
 
-  /** Returns this table, which now {@link #holdsWeights}. */
-  ValueTable markAsWeights() {
+  /** Returns this table, which now {@link #holdsWeights} and ignores the rows of {@code sortedKeys}. */
+  ValueTable markAsWeights(long[] sortedKeys) {
+    skippedKeys = sortedKeys;
     holdsWeights = true;
     return this;
   }
@@ -227,6 +229,12 @@ public final class ValueTable {
     long[] column = source.parsed().getAttributeReaders().get(index).takeSignedValues(format);
     for (int row = 0; holdsWeights && row < column.length; row++) {
       column[row] = column[row] == EMPTY ? ABSENT : column[row];
+    }
+    if (skippedKeys.length > 0) {
+      long[] keys = source.keys().get();
+      for (int row = 0; row < column.length; row++) {
+        column[row] = Arrays.binarySearch(skippedKeys, keys[row]) >= 0 ? ABSENT : column[row];
+      }
     }
     return column;
   }

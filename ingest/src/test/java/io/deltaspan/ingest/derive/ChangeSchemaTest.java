@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.derive;
 
+import java.util.HashMap;
 import static io.deltaspan.api.Change.ADD_EDGES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -215,9 +216,12 @@ class ChangeSchemaTest {
   void refusesToSkipARemovedIdForTheHeaderOfAnotherTable(String removedIds) {
     StoredSnapshot base = new ChangeScript(directory).loadTable("1,2,5 2,3,6 3,4,7");
     Map<Change, String> changes =
-        Map.of(Change.REMOVE_EDGES, removedIds, Change.UPDATE_WEIGHTS, "0,1\n0,9\n");
+        Map.of(Change.REMOVE_EDGES, removedIds, Change.UPDATE_WEIGHTS, "New weights\n2,9\n");
     assertThatThrownBy(() -> base.deriveText(changes, Map.of("skip_lines", 1), 1 << 30))
         .hasMessageContaining("line 1: the line may be a row");
+    Map<Change, String> titled = new HashMap<>(changes);
+    titled.put(Change.REMOVE_EDGES, "Closed roads\n0\n1\n");
+    assertThat(base.deriveText(titled, Map.of("skip_lines", 1), 1 << 30).readRows()).containsOnlyKeys(2L);
   }
 
   @Test

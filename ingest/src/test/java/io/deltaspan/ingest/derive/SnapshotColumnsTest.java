@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.derive;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -335,6 +336,7 @@ class SnapshotColumnsTest {
       u,v,weight,reverse_weight 1,2,5,5 2,3,4,4 | false | id,weight,reverse_weight 0,9,9 1,-1,-1 |   |      | 9 4
       u,v,weight 1,2,5 2,3,4                    | true  | id,weight 1,                           | 7 | 7    | 5 7
       u;v;weight 1;2;5 2;3;4                    | true  | edge_id,source,target,weight 1,2,3,4.25 |  | 4.25 | 500 425
+      u,v,weight 1,2,5 2,3,4                    | true  | edge_id,source,target,weight 0,1,2,6 1,9,9, | 99 | 4 | 6 4
       """)
   void readsAWeightThatIsAnAttributeByTheRulesOfWeights(
       String edges,
@@ -367,6 +369,20 @@ class SnapshotColumnsTest {
             CellAttributes.readColumn(updated.parts(), 0, updated.columns().getAttribute("weight")))
         .containsExactly(
             Arrays.stream(expectedMantissas.split(" ")).mapToLong(Long::parseLong).toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-,edge_id,weight", "EDGE_ID=ref", "edge_id=ref"})
+  void updatesAWeightAndItsAttributeByTheSameIdColumn(String columns) {
+    StoredSnapshot updated =
+        loadTexts("u,v,cost\n1,2,5\n2,3,4\n", VERTICES,
+                Map.of("directed", true, "attributes", List.of("cost"), "columns", List.of("weight=cost")))
+            .deriveText(
+                Map.of(Change.UPDATE_WEIGHTS, "id,ref,cost\n0,1,50\n"),
+                Map.of("columns", List.of(columns.split(",", -1))),
+                1 << 22);
+    assertThat(CellAttributes.readColumn(updated.parts(), 0, updated.columns().getAttribute("cost")))
+        .containsExactly(5, 50);
   }
 
   @Test
