@@ -8,6 +8,7 @@ import java.lang.reflect.Method;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.junit.jupiter.api.Test;
 
 /** Makes the call with which an election thread of an earlier term resumes after a stall. */
@@ -29,10 +30,13 @@ final class StalledElectionTest extends FormedClusterTest {
             if (!division.getInfo().isCandidate()) {
               return false;
             }
-            long nextIndex = division.getRaftLog().getNextIndex();
-            Throwable refusal = catchThrowable(() -> changeToLeader.invoke(division));
-            assertThat(division.getRaftLog().getNextIndex()).isEqualTo(nextIndex);
-            assertThat(refusal).rootCause().hasMessageContaining("no quorum of votes");
+            // The refusal stops the member, whose log cannot close while this lock is held.
+            try (var _ = ((RaftLogBase) division.getRaftLog()).writeLock()) {
+              long nextIndex = division.getRaftLog().getNextIndex();
+              Throwable refusal = catchThrowable(() -> changeToLeader.invoke(division));
+              assertThat(division.getRaftLog().getNextIndex()).isEqualTo(nextIndex);
+              assertThat(refusal).rootCause().hasMessageContaining("no quorum of votes");
+            }
             return true;
           }
         });

@@ -256,7 +256,7 @@ class RequestLimitsTest {
               .body();
       assertThat(Json.MAPPER.readValue(plan, ExportPlan.class).cells())
           .anyMatch(cell -> cell.pieceCount() > 1);
-      checkExport(resized, job, 2 * vertexCount, false);
+      checkExport(resized, job, 2L * vertexCount, false);
       checkExport(resized, job, vertexCount, true);
       checkExport(resized, resized.runJob("mst", job.snapshot()), vertexCount - 1, false);
     }

@@ -1,7 +1,5 @@
 package io.deltaspan.ingest.input;
 
-import java.util.Objects;
-import io.deltaspan.runtime.Collectives;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
@@ -12,6 +10,7 @@ import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.ingest.input.ParsedInput.KeyedChunk;
 import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
@@ -32,9 +31,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +91,11 @@ public final class ChangeReader {
                     .toList());
         if (!linkedNames.isEmpty()) {
           // Without a default weight, the row of an isolated vertex has an empty field anyway.
-          long[] vertexRowIds = table.options.defaultWeight() == null ? new long[0] : Collectives.gatherSorted(worker.getExchange(), table.vertexRowIds.toLongArray());
+          long[] vertexRowIds =
+              table.options.defaultWeight() == null
+                  ? new long[0]
+                  : Collectives.gatherSorted(
+                      worker.getExchange(), table.vertexRowIds.toLongArray());
           updates.add(readAttributes(table, linkedNames).markAsWeights(vertexRowIds));
         }
       }
@@ -132,9 +135,17 @@ public final class ChangeReader {
     LoadRequest selected = reader.request.selectChange(change);
     // The option may describe the new weights too.
     List<String> entries = Objects.requireNonNullElse(selected.columns(), List.of());
-    List<String> idEntries = new ArrayList<>(entries.stream().filter(entry -> entry.matches("\\s*(edge_id|row_names)\\s*=.*")).toList());
+    List<String> idEntries =
+        new ArrayList<>(
+            entries.stream()
+                .filter(entry -> entry.matches("\\s*(edge_id|row_names)\\s*=.*"))
+                .toList());
     String idName = weights == null ? "" : weights.columnNames.getOrDefault(ColumnRole.EDGE_ID, "");
-    if (weights != null && !entries.isEmpty() && (idEntries.isEmpty() || (!idName.isEmpty() && idEntries.stream().noneMatch(entry -> entry.strip().startsWith("edge_id"))))) {
+    if (weights != null
+        && !entries.isEmpty()
+        && (idEntries.isEmpty()
+            || (!idName.isEmpty()
+                && idEntries.stream().noneMatch(entry -> entry.strip().startsWith("edge_id"))))) {
       // It may have selected the ids of the weights by their position, or in another spelling.
       idEntries.add("edge_id=" + idName);
     }

@@ -164,7 +164,9 @@ public final class ValueTable {
     return index >= 0 && source.parsed().getAttributeColumns()[index] != AttributeColumns.NO_COLUMN;
   }
 
-  /** Returns this table, which now {@link #holdsWeights} and ignores the rows of {@code sortedKeys}. */
+  /**
+   * Returns this table, which now {@link #holdsWeights} and ignores the rows of {@code sortedKeys}.
+   */
   ValueTable markAsWeights(long[] sortedKeys) {
     skippedKeys = sortedKeys;
     holdsWeights = true;

@@ -1,6 +1,5 @@
 package io.deltaspan.ingest.derive;
 
-import java.util.HashMap;
 import static io.deltaspan.api.Change.ADD_EDGES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -221,7 +221,8 @@ class ChangeSchemaTest {
         .hasMessageContaining("line 1: the line may be a row");
     Map<Change, String> titled = new HashMap<>(changes);
     titled.put(Change.REMOVE_EDGES, "Closed roads\n0\n1\n");
-    assertThat(base.deriveText(titled, Map.of("skip_lines", 1), 1 << 30).readRows()).containsOnlyKeys(2L);
+    assertThat(base.deriveText(titled, Map.of("skip_lines", 1), 1 << 30).readRows())
+        .containsOnlyKeys(2L);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.deltaspan.ingest.derive;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loads and derives attributes and coordinates, and compares every stored copy with a model. */
 @Tag("slow")
@@ -375,13 +375,22 @@ class SnapshotColumnsTest {
   @ValueSource(strings = {"-,edge_id,weight", "EDGE_ID=ref", "edge_id=ref"})
   void updatesAWeightAndItsAttributeByTheSameIdColumn(String columns) {
     StoredSnapshot updated =
-        loadTexts("u,v,cost\n1,2,5\n2,3,4\n", VERTICES,
-                Map.of("directed", true, "attributes", List.of("cost"), "columns", List.of("weight=cost")))
+        loadTexts(
+                "u,v,cost\n1,2,5\n2,3,4\n",
+                VERTICES,
+                Map.of(
+                    "directed",
+                    true,
+                    "attributes",
+                    List.of("cost"),
+                    "columns",
+                    List.of("weight=cost")))
             .deriveText(
                 Map.of(Change.UPDATE_WEIGHTS, "id,ref,cost\n0,1,50\n"),
                 Map.of("columns", List.of(columns.split(",", -1))),
                 1 << 22);
-    assertThat(CellAttributes.readColumn(updated.parts(), 0, updated.columns().getAttribute("cost")))
+    assertThat(
+            CellAttributes.readColumn(updated.parts(), 0, updated.columns().getAttribute("cost")))
         .containsExactly(5, 50);
   }
 
