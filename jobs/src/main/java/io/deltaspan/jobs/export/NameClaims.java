@@ -227,7 +227,11 @@ record NameClaims(FileStore store) {
   private void deleteParts(FileInfo claimFile, String name, List<FileInfo> parts)
       throws IOException {
     try (Revocation revocation = new Revocation(store, name)) {
-      if (isCurrent(claimFile)) {
+      // Only checks after the marker count, since a rewritten claim has its old version. Another
+      // export keeps its claim until it has written its manifest, so this order misses none.
+      if (isCurrent(claimFile)
+          && listClaims(getNameKey(claimFile)::equals).held().size() <= 1
+          && store.findFile(name + "/" + ExportDirectory.MANIFEST_NAME).isEmpty()) {
         revocation.deleteFile(name + "/" + ExportDirectory.SUCCESS_NAME);
         ParallelCalls.forEachItem(parts, part -> revocation.deleteFile(part.key()));
         revocation.deleteFile(claimFile.key());

@@ -214,6 +214,28 @@ class ExportPublisherTest {
     commitDraft(writeDraft("b", "z"));
   }
 
+  /** Before the cancellation's marker arrives, the cancelled commit writes its claim again. */
+  @Test
+  void keepsAnExportThatWasCommittedBeforeACancellationBeganToDelete() throws IOException {
+    ExportPublisher cancelled = writeDraft("a", "x");
+    interruptCommit(cancelled, "_SUCCESS");
+    String claimKey = store.listFiles(NameClaims.DIRECTORY).getFirst().key();
+    byte[] claim = store.findContent(claimKey).orElseThrow();
+    ExportPublisher next = writeDraft("a", "y");
+    AtomicBoolean hasRun = new AtomicBoolean();
+    server.interceptRequests(
+        request -> {
+          if (request.matchesTarget("PUT .*/revoking-") && !hasRun.getAndSet(true)) {
+            commitDraft(next);
+            store.writeFile(claimKey, output -> output.write(claim));
+          }
+          return request.forwardToServer();
+        });
+    cancelled.directory().deleteDraft("x");
+    assertThat(hasRun).isTrue();
+    assertThat(listKeys()).contains("a/_SUCCESS", "a/part-0.csv", "a/part-1.csv");
+  }
+
   /** Release 0.3.0 copied its parts without a claim. */
   @Test
   @ExpectedFailure("the failure of the commit")
