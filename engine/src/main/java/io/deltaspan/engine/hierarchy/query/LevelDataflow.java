@@ -2,12 +2,9 @@ package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.common.Hashing;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.IndexSummary;
-import io.deltaspan.engine.hierarchy.PartBroadcast;
-import io.deltaspan.engine.hierarchy.TopGraph;
 import io.deltaspan.engine.hierarchy.TopGroups;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
@@ -28,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -47,7 +43,7 @@ import java.util.stream.Stream;
  *       BlockRows}. It needs the group's rows from the level above, and the exits of the sources
  *       that start in the group.
  *   <li>The part of a cell, in a batch with {@link PackedCells}.
- *   <li>A <em>chunk</em> of an index part that many nodes need; see {@link PartBroadcast}.
+ *   <li>A <em>chunk</em> of an index part that many nodes need; see {@link ChunkValues}.
  * </ul>
  *
  * The cells count as level -1, and the top graph as a last level of one group, whose members are
@@ -57,19 +53,11 @@ import java.util.stream.Stream;
 final class LevelDataflow implements ValueFetcher.Values {
   static final int CELL_LEVEL = -1;
 
-  /** The level of a chunk's key, whose group is the part and whose output is the chunk. */
-  private static final int CHUNK_LEVEL = -2;
-
   /** A group whose level has this many blocks per full batch is broadcast to their nodes. */
   private static final int MIN_BROADCAST_BLOCK_COUNT = 16;
 
-  private static final int MAX_CHUNK_READ_COUNT = 16;
-
   /** Rotates the homes of each level, so that no node has the first block of every level. */
-  private static final int GOLDEN_RATIO = 0x9e3779b9;
-
-  /** The state and the result of one search of the top graph. */
-  static final int SEARCH_BYTES_PER_WORD = 48;
+  static final int GOLDEN_RATIO = 0x9e3779b9;
 
   /** Wider blocks of the top graph mean that every worker searches, so none is free to hedge. */
   private static final int MAX_HEDGED_WIDTH = 2;
@@ -81,7 +69,7 @@ final class LevelDataflow implements ValueFetcher.Values {
    * @param output {@link #EXIT}, or the index of a block's output: a member, or the last one
    * @param needsBaseline whether a member's rows must include their baseline
    */
-  private record Key(int level, int group, int source, int output, boolean needsBaseline) {
+  record Key(int level, int group, int source, int output, boolean needsBaseline) {
     static final int EXIT = -1;
 
     Key(int level, int group, int source, int output) {
@@ -120,13 +108,11 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final int[][] sourceGroups;
 
   private final ValueFetcher fetcher;
-  private final PartBroadcast broadcast;
-  private final Semaphore chunkReads = new Semaphore(MAX_CHUNK_READ_COUNT);
+  private final ChunkValues chunks;
+  private final TopBlocks top;
   private final LongAdder sweptArcCount = new LongAdder();
-  private final LongAdder scannedArcCount = new LongAdder();
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
   private final Map<Integer, Reference<GroupIndex>> loadedGroups = new ConcurrentHashMap<>();
-  private final FutureCache<Integer, TopSearch> topGraph = new FutureCache<>();
   private final FutureCache<Key, UpwardSearch> searches = new FutureCache<>();
   private final FutureCache<Integer, Map<Integer, UpwardSearch>> cellSearches = new FutureCache<>();
   private final FutureCache<Key, GroupBlock> blocks = new FutureCache<>();
@@ -158,9 +144,8 @@ final class LevelDataflow implements ValueFetcher.Values {
           Arrays.stream(sourceGroups[level]).map(getGroups(level)::findGroup).toArray();
     }
     fetcher = new ValueFetcher(node, this);
-    broadcast =
-        new PartBroadcast(
-            (part, chunk) -> fetcher.fetchValue(new Key(CHUNK_LEVEL, part, 0, chunk).pack()));
+    chunks = new ChunkValues(node, snapshot, indexParts, fetcher);
+    top = new TopBlocks(node, snapshot, indexParts, summary, plan, chunks, this);
   }
 
   ValueFetcher getFetcher() {
@@ -175,7 +160,8 @@ final class LevelDataflow implements ValueFetcher.Values {
     cellSearches.close();
     encodings.close();
     groups.close();
-    topGraph.close();
+    chunks.close();
+    top.close();
   }
 
   long countSweptArcs() {
@@ -184,7 +170,7 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   /** Returns the arcs that this node's searches of the top graph have scanned. */
   long countScannedArcs() {
-    return scannedArcCount.sum();
+    return top.countScannedArcs();
   }
 
   CellGroups getGroups(int level) {
@@ -285,9 +271,8 @@ final class LevelDataflow implements ValueFetcher.Values {
   @Override
   public int[] listOwnerIds(long packedKey) {
     Key key = Key.unpack(packedKey);
-    if (key.level() == CHUNK_LEVEL) {
-      int fraction = (int) Hashing.mixBits(key.group()) + key.output() * GOLDEN_RATIO;
-      return node.listReplicaNodeIds(scaleFraction(fraction, snapshot.countCells()));
+    if (key.level() == ChunkValues.LEVEL) {
+      return chunks.listOwnerIds(key);
     }
     return node.listReplicaNodeIds(findHomeCell(key.level(), key.group(), key.source()));
   }
@@ -309,7 +294,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   }
 
   /** Maps the unsigned 32-bit {@code fraction} to {@code [0, count)}. */
-  private static int scaleFraction(int fraction, int count) {
+  static int scaleFraction(int fraction, int count) {
     return (int) ((Integer.toUnsignedLong(fraction) * count) >>> 32);
   }
 
@@ -320,10 +305,8 @@ final class LevelDataflow implements ValueFetcher.Values {
       return getSearch(key.level(), key.source())
           .thenApply(search -> search.writeExit(layout, new ByteWriter()).toByteArray());
     }
-    if (key.level() == CHUNK_LEVEL) {
-      return encodings.getFuture(
-          key,
-          _ -> CompletableFuture.supplyAsync(() -> readChunk(key), Thread::startVirtualThread));
+    if (key.level() == ChunkValues.LEVEL) {
+      return chunks.computeValue(key);
     }
     if (key.level() == CELL_LEVEL) {
       return encodings.getFuture(key, _ -> cellPartFunction.apply(key.group()));
@@ -415,20 +398,12 @@ final class LevelDataflow implements ValueFetcher.Values {
       return summary.levels.get(level).loadGroup(indexParts, group);
     }
     int partIndex = summary.levels.get(level).firstPart() + group;
-    return GroupIndex.load(indexParts, partIndex, () -> broadcast.readPrefix(partIndex, _ -> true));
-  }
-
-  private byte[] readChunk(Key key) {
-    chunkReads.acquireUninterruptibly();
-    try {
-      return PartBroadcast.readChunk(indexParts, key.group(), key.output());
-    } finally {
-      chunkReads.release();
-    }
+    return GroupIndex.load(
+        indexParts, partIndex, () -> chunks.getBroadcast().readPrefix(partIndex, _ -> true));
   }
 
   /** These parts are on other nodes, and waiting for them must not block a worker. */
-  private static <T> CompletableFuture<T> loadPart(Supplier<T> loader) {
+  static <T> CompletableFuture<T> loadPart(Supplier<T> loader) {
     return CompletableFuture.supplyAsync(
         loader, Thread.ofPlatform().name("index-loader").daemon()::start);
   }
@@ -520,7 +495,7 @@ final class LevelDataflow implements ValueFetcher.Values {
             to,
             layout.getWordCount());
     if (level == topLevel) {
-      return computeTopBlock(block, from, to);
+      return top.computeBlock(block, from, to);
     }
     CompletableFuture<InputRows> rows = fetchRows(level, key.group(), from, to, block.getMemo());
     CompletableFuture<List<UpwardSearch>> seeds = listSearches(level, key.group(), from, to);
@@ -568,35 +543,8 @@ final class LevelDataflow implements ValueFetcher.Values {
     return block;
   }
 
-  private CompletableFuture<GroupBlock> computeTopBlock(GroupBlock block, int from, int to) {
-    CompletableFuture<List<TopSearch.Start>> starts =
-        FutureCache.collectResults(IntStream.range(from, to).mapToObj(this::fetchStart).toList());
-    int blockWidth = Math.min(plan.blockWidths()[topLevel], plan.sourceAddresses().length);
-    Supplier<TopSearch> loader =
-        () ->
-            TopSearch.load(
-                new TopGraph(summary, indexParts, broadcast), snapshot.weightFormat(), blockWidth);
-    CompletableFuture<TopSearch> search =
-        topGraph.getFuture(0, _ -> loadPart(() -> callTraced("load", topLevel, loader)));
-    long wordCount = summary.top.size.vertexCount() * layout.getWordCount();
-    return CompletableFuture.allOf(starts, search)
-        .thenCompose(
-            _ ->
-                node.submitWork(
-                    limitReservation(
-                        wordCount
-                            * (SEARCH_BYTES_PER_WORD + TopSearch.BYTES_PER_WORD * (to - from))),
-                    () -> {
-                      long startNanos = System.nanoTime();
-                      TopSearch.Result result = search.join().searchBlock(starts.join());
-                      scannedArcCount.add(result.scannedArcCount());
-                      block.completeSearch(result.memberRows());
-                      recordPhase("search", topLevel, startNanos);
-                      return block;
-                    }));
-  }
-
-  private CompletableFuture<TopSearch.Start> fetchStart(int source) {
+  /** Returns the exit of {@code source} from its member of the top graph. */
+  CompletableFuture<TopSearch.Start> fetchStart(int source) {
     int level = 0;
     while (summary.top.findMember(level, findGroup(level, source)) < 0) {
       level++;
@@ -604,10 +552,5 @@ final class LevelDataflow implements ValueFetcher.Values {
     int member = summary.top.findMember(level, findGroup(level, source));
     return fetchExit(level, source)
         .thenApply(exit -> new TopSearch.Start(plan.sourceAddresses()[source], member, exit));
-  }
-
-  /** An estimate is an upper bound, so it must not exclude work that was admitted. */
-  private long limitReservation(long bytes) {
-    return Math.min(bytes, plan.workerMemoryBytes() / 2);
   }
 }

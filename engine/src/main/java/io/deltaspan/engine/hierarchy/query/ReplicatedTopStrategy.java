@@ -38,7 +38,7 @@ public final class ReplicatedTopStrategy extends IndexStrategy
     int workerCount = input.workerCount();
     long workerBytes = input.workerMemoryBytes();
     long searchBytes =
-        top.vertexCount() * GraphShape.countWords(layout) * LevelDataflow.SEARCH_BYTES_PER_WORD;
+        top.vertexCount() * GraphShape.countWords(layout) * TopBlocks.SEARCH_BYTES_PER_WORD;
     double mergeShare = IndexedBatchPlan.computeMergeShare(summary, input.nodeMemoryBytes());
     boolean fits =
         IndexedBatchPlan.estimateSourceBytes(layout, summary, 1) <= workerCount * workerBytes
