@@ -139,3 +139,11 @@ The 55 s limit of a batch, which bounds what a fault repeats, makes this worse, 
 | A depot run in 2 s | One late top search or group delays all cells below it | Fewer levels, or duplicates of the highest tasks from the start |
 | The load | Two thirds of finding the cells is spent at barriers | Fewer supersteps, or work that moves from slow machines |
 | The plain search | 16 sources for 320 workers | Lanes that stream their columns to disk, so that they fit |
+
+## The questions for machines of two cores
+
+Release 0.3.0 is slower on 400 machines of two cores than on 40 of eight, and a survey of it left no profile. One host cannot show what such a node spends its two cores on: tunnels, handshakes and cold compilers.
+
+1. On 100 machines with `transport-29`, which have the same share each: what do the leader, the node that takes the requests and a worker compute during a what-if, a working day and a refresh? Where are the 5 s beside a what-if's jobs?
+2. On the same size, after the first changes: which gains carry over from one host, and what is then the critical path?
+3. On 400 machines, once: are the targets met, and does the cluster stay steady under mixed requests and after a power loss?
