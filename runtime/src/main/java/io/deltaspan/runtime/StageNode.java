@@ -3,6 +3,7 @@ package io.deltaspan.runtime;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * What a {@link TaskSet} gets from its node, so that tasks can share deterministic intermediate
@@ -25,6 +26,21 @@ public interface StageNode {
    */
   int[] listReplicaNodeIds(int snapshotPart);
 
+  /**
+   * Like {@link #listReplicaNodeIds}, with the first replica node of {@code standbyPart} in the
+   * second position.
+   */
+  default int[] listReplicaAndStandbyNodeIds(int snapshotPart, int standbyPart) {
+    return insertStandby(listReplicaNodeIds(snapshotPart), listReplicaNodeIds(standbyPart)[0]);
+  }
+
+  /** Returns the distinct ids of {@code nodeIds} with {@code standbyId} after the first. */
+  static int[] insertStandby(int[] nodeIds, int standbyId) {
+    return IntStream.concat(IntStream.of(nodeIds[0], standbyId), IntStream.of(nodeIds))
+        .distinct()
+        .toArray();
+  }
+
   /** Returns the factor for timeouts, which is above 1 where many nodes share a processor. */
   default int getTimeoutScale() {
     return 1;
@@ -43,6 +59,19 @@ public interface StageNode {
   /** Calls {@link TaskSet#handleRequest} on a node, after the stage has started there. */
   CompletableFuture<byte[]> callNode(int nodeId, byte[] request, Duration timeout);
 
+  /** Like {@link #callNode}, for a large response, which must not delay the small ones. */
+  default CompletableFuture<byte[]> callNodeInBulk(int nodeId, byte[] request, Duration timeout) {
+    return callNode(nodeId, request, timeout);
+  }
+
   /** Runs {@code function} on the node's executor, before the stage's waiting tasks. */
   <T> CompletableFuture<T> submitWork(long memoryBytes, Supplier<T> function);
+
+  /**
+   * The same, and also before work of a lower {@code urgency}, which is 1 by default and at most
+   * {@link TaskExecutor#IMMEDIATE}.
+   */
+  default <T> CompletableFuture<T> submitWork(int urgency, long memoryBytes, Supplier<T> function) {
+    return submitWork(memoryBytes, function);
+  }
 }

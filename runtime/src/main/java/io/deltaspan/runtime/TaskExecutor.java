@@ -4,12 +4,13 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
+import io.deltaspan.common.SharedThreads;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -29,6 +30,16 @@ import org.jspecify.annotations.Nullable;
  * must not wait for another task, and a long one calls {@link #yieldThread}.
  */
 public final class TaskExecutor implements AutoCloseable {
+  /**
+   * The urgency of tasks that take about a millisecond and that other nodes wait for. One extra
+   * thread runs them, so they do not wait for the end of a running task.
+   */
+  public static final int IMMEDIATE = Integer.MAX_VALUE;
+
+  private static final Comparator<Entry<?>> START_ORDER =
+      Comparator.<Entry<?>>comparingInt(entry -> -entry.urgency())
+          .thenComparingLong(Entry::sequenceNumber);
+
   private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
 
   /** The time that is charged in advance for a queue's first task. */
@@ -59,6 +70,8 @@ public final class TaskExecutor implements AutoCloseable {
 
   private record Entry<T>(
       Queue queue,
+      int urgency,
+      long sequenceNumber,
       MemoryPool.Kind kind,
       long memoryBytes,
       Supplier<T> function,
@@ -86,7 +99,9 @@ public final class TaskExecutor implements AutoCloseable {
   /** Until then, the tasks of background stages pause. */
   private long backgroundResumeNanos;
 
+  private long submittedCount;
   private int startedCount;
+  private boolean hasExtraThread;
   private boolean closed;
 
   public TaskExecutor(int threadCount, MemoryPool memory) {
@@ -128,12 +143,11 @@ public final class TaskExecutor implements AutoCloseable {
     return new Queue(priority.getWeight(), true);
   }
 
-  /** The tasks of one stage or read, which start in the order of their submission. */
+  /** The tasks of one stage or read, which start by urgency and then by submission. */
   public final class Queue {
     private final int weight;
     private final boolean isStage;
-    private final Deque<Entry<?>> entries = new ArrayDeque<>();
-    private final Deque<Entry<?>> urgentEntries = new ArrayDeque<>();
+    private final PriorityQueue<Entry<?>> entries = new PriorityQueue<>(START_ORDER);
     private long usedVirtualNanos;
     private long estimateNanos = INITIAL_ESTIMATE_NANOS;
 
@@ -196,17 +210,18 @@ public final class TaskExecutor implements AutoCloseable {
      * task that has not started. Its dependent actions run on the executor's thread.
      */
     public <T> CompletableFuture<T> submitTask(long memoryBytes, Supplier<T> function) {
-      return addEntry(entries, MemoryPool.Kind.CLAMPED, memoryBytes, function);
+      return addEntry(0, MemoryPool.Kind.CLAMPED, memoryBytes, function);
     }
 
     /** Like {@link #submitTask}, but fails with {@code BUSY} if the stages leave less memory. */
     public <T> CompletableFuture<T> submitExactTask(long memoryBytes, Supplier<T> function) {
-      return addEntry(entries, MemoryPool.Kind.EXACT, memoryBytes, function);
+      return addEntry(0, MemoryPool.Kind.EXACT, memoryBytes, function);
     }
 
-    /** Like {@link #submitTask}, but starts before all tasks that were submitted in that way. */
-    public <T> CompletableFuture<T> submitUrgentTask(long memoryBytes, Supplier<T> function) {
-      return addEntry(urgentEntries, MemoryPool.Kind.CLAMPED, memoryBytes, function);
+    /** Like {@link #submitTask}, whose urgency is 0, but starts before all less urgent tasks. */
+    public <T> CompletableFuture<T> submitUrgentTask(
+        int urgency, long memoryBytes, Supplier<T> function) {
+      return addEntry(urgency, MemoryPool.Kind.CLAMPED, memoryBytes, function);
     }
 
     /** See {@link TaskExecutor#yieldThread}. */
@@ -215,23 +230,16 @@ public final class TaskExecutor implements AutoCloseable {
     }
 
     /** Drops cancelled tasks, and returns the entries of which the first is the next to start. */
-    private Deque<Entry<?>> getEntries() {
-      for (Deque<Entry<?>> candidates : List.of(urgentEntries, entries)) {
-        while (!candidates.isEmpty() && candidates.getFirst().result().isDone()) {
-          candidates.removeFirst();
-        }
+    private PriorityQueue<Entry<?>> getEntries() {
+      while (!entries.isEmpty() && entries.element().result().isDone()) {
+        entries.remove();
       }
-      return peekEntries();
-    }
-
-    /** Drops nothing, so the task that {@link #getEntries} found stays first if it is cancelled. */
-    private Deque<Entry<?>> peekEntries() {
-      return urgentEntries.isEmpty() ? entries : urgentEntries;
+      return entries;
     }
 
     private <T> CompletableFuture<T> addEntry(
-        Deque<Entry<?>> target, MemoryPool.Kind kind, long memoryBytes, Supplier<T> function) {
-      Entry<T> entry = new Entry<>(this, kind, memoryBytes, function, new CompletableFuture<>());
+        int urgency, MemoryPool.Kind kind, long memoryBytes, Supplier<T> function) {
+      CompletableFuture<T> result = new CompletableFuture<>();
       synchronized (TaskExecutor.this) {
         if (closed) {
           return CompletableFuture.failedFuture(createClosedFailure());
@@ -244,10 +252,15 @@ public final class TaskExecutor implements AutoCloseable {
           usedVirtualNanos = Math.max(usedVirtualNanos, virtualNanos);
         }
         backloggedQueues.add(this);
-        target.add(entry);
+        entries.add(
+            new Entry<>(this, urgency, submittedCount++, kind, memoryBytes, function, result));
         TaskExecutor.this.notifyAll();
+        if (urgency == IMMEDIATE && !hasExtraThread) {
+          SharedThreads.POOL.execute(TaskExecutor.this::runImmediateTasks);
+          hasExtraThread = true;
+        }
       }
-      return entry.result();
+      return result;
     }
   }
 
@@ -258,7 +271,6 @@ public final class TaskExecutor implements AutoCloseable {
     synchronized (this) {
       closed = true;
       for (Queue queue : backloggedQueues) {
-        waiting.addAll(queue.urgentEntries);
         waiting.addAll(queue.entries);
       }
       notifyAll();
@@ -336,7 +348,7 @@ public final class TaskExecutor implements AutoCloseable {
     }
     try {
       // Waiting for memory could mean waiting for the suspended task.
-      return startRun(queue, queue.peekEntries().getFirst().reserveMemory(memory, Duration.ZERO));
+      return startRun(queue, queue.entries.element().reserveMemory(memory, Duration.ZERO));
     } catch (DeltaspanException _) {
       return null;
     }
@@ -352,6 +364,21 @@ public final class TaskExecutor implements AutoCloseable {
       wait();
     }
     return null;
+  }
+
+  private void runImmediateTasks() {
+    for (Run<?> run = takeImmediateRun(); run != null; run = takeImmediateRun()) {
+      run.execute();
+    }
+  }
+
+  /** Releases the extra thread unless it returns a task. */
+  private synchronized @Nullable Run<?> takeImmediateRun() {
+    hasExtraThread = false;
+    Queue queue = findNextQueue(each -> each.entries.element().urgency() == IMMEDIATE);
+    Run<?> run = queue == null || closed ? null : startRun(queue, null);
+    hasExtraThread = run != null;
+    return run;
   }
 
   private @Nullable Queue findNextQueue(Predicate<Queue> filter) {
@@ -370,7 +397,7 @@ public final class TaskExecutor implements AutoCloseable {
   }
 
   private Run<?> startRun(Queue queue, MemoryPool.@Nullable Reservation reservation) {
-    Run<?> run = new Run<>(queue.peekEntries().removeFirst(), reservation);
+    Run<?> run = new Run<>(queue.entries.remove(), reservation);
     virtualNanos = Math.max(virtualNanos, queue.usedVirtualNanos);
     // Charging in advance keeps the idle threads from all choosing one queue.
     run.chargeQueue(queue.estimateNanos);

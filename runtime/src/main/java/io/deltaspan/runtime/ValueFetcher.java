@@ -25,7 +25,8 @@ import java.util.function.IntPredicate;
  *
  * <p>An owner answers a request once it has the value. One heartbeat per owner separates a slow
  * node from one that waits for its own inputs (journal/heartbeats.md). If an owner is late, the
- * next one is asked too. If all owners fail, this node computes the value.
+ * next one is asked too; so it is if the owner reports a value as {@linkplain Values#isRunnable
+ * overdue}. If all owners fail, this node computes the value.
  */
 public final class ValueFetcher {
   private static final Duration TICK = Duration.ofMillis(50);
@@ -49,7 +50,7 @@ public final class ValueFetcher {
 
   private static final int CHUNK_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
-  /** The chunks of a value that are requested at once. Each takes two round trips. */
+  /** The chunks of a value that are requested at once. */
   private static final int WINDOW_CHUNK_COUNT = 8;
 
   /** A group's fetch is hedged after this share of the time that half of the group has taken. */
@@ -57,11 +58,17 @@ public final class ValueFetcher {
 
   private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(100);
 
+  /** A value is overdue once it has been runnable for this long, plus the node's allowance. */
+  private static final Duration OVERDUE_TIMEOUT = Duration.ofMillis(200);
+
   /** In the position of a request's offset: asks only whether the value has been computed. */
   private static final int HEARTBEAT = -1;
 
   private static final byte[] PENDING = new byte[0];
   private static final byte[] COMPUTED = new byte[1];
+
+  /** Ends a held request like {@link #PENDING}. It is shorter than a chunk's header. */
+  private static final byte[] OVERDUE = new byte[2];
 
   /** The values of a stage. */
   public interface Values {
@@ -70,10 +77,46 @@ public final class ValueFetcher {
 
     /** Computes a value on this node, once for all calls. Does not block. */
     CompletableFuture<byte[]> computeValue(long key);
+
+    /** Returns whether a value should be requested with {@link StageNode#callNodeInBulk}. */
+    default boolean isLarge(long key) {
+      return false;
+    }
+
+    /**
+     * Returns whether this node has all input values of {@code key}, and is expected to compute it
+     * at once. If it does not, the callers also ask the next owner. A value that waits for its
+     * inputs is never hedged in this way, since the next owner would wait for the same.
+     */
+    default boolean isRunnable(long key) {
+      return false;
+    }
   }
 
-  /** A response that has waited for its value since {@code startNanos}. */
-  private record HeldResponse(CompletableFuture<byte[]> response, long startNanos) {}
+  /** The response to a caller, on any node, that waits for this node's computation of a value. */
+  private final class HeldResponse {
+    final CompletableFuture<byte[]> response;
+    private final long key;
+    private final long startNanos = clockNanos;
+
+    /** The last time at which the value was not runnable. Only the timer changes it. */
+    private long blockedNanos = startNanos;
+
+    HeldResponse(long key, CompletableFuture<byte[]> response) {
+      this.key = key;
+      this.response = response;
+    }
+
+    void checkTimeouts(long overdueNanos) {
+      if (closed || clockNanos - startNanos > MAX_HOLD_TIME.toNanos()) {
+        response.complete(PENDING);
+      } else if (!values.isRunnable(key)) {
+        blockedNanos = clockNanos;
+      } else if (clockNanos - blockedNanos > overdueNanos) {
+        response.complete(OVERDUE);
+      }
+    }
+  }
 
   private final StageNode node;
   private final Values values;
@@ -171,9 +214,13 @@ public final class ValueFetcher {
           ? value.thenApply(_ -> COMPUTED)
           : CompletableFuture.completedFuture(PENDING);
     }
-    CompletableFuture<byte[]> response = value.thenApply(content -> encodeChunk(content, offset));
+    return holdResponse(key, value.thenApply(content -> encodeChunk(content, offset)));
+  }
+
+  /** Returns {@code response}, which the timer may complete with a status instead. */
+  private CompletableFuture<byte[]> holdResponse(long key, CompletableFuture<byte[]> response) {
     if (!response.isDone()) {
-      HeldResponse held = new HeldResponse(response, clockNanos);
+      HeldResponse held = new HeldResponse(key, response);
       heldResponses.add(held);
       var _ = response.whenComplete((_, _) -> heldResponses.remove(held));
       startTimer();
@@ -215,12 +262,10 @@ public final class ValueFetcher {
       node.getResponseDelays().recordLocalDelay(delayNanos);
       long nowNanos = clockNanos + scaleDuration(TICK) + Math.min(delayNanos, scaleDuration(TICK));
       clockNanos = nowNanos;
-      heldResponses.forEach(
-          held -> {
-            if (closed || nowNanos - held.startNanos() > MAX_HOLD_TIME.toNanos()) {
-              held.response().complete(PENDING);
-            }
-          });
+      long overdueNanos =
+          scaleDuration(OVERDUE_TIMEOUT)
+              + node.getResponseDelays().getAllowanceNanos(node.getTimeoutScale());
+      heldResponses.forEach(held -> held.checkTimeouts(overdueNanos));
       owners.values().forEach(Owner::checkTransfers);
     } finally {
       hasTimer.set(false);
@@ -241,6 +286,7 @@ public final class ValueFetcher {
     private final int preferredId;
     private final AtomicInteger requestedCount = new AtomicInteger();
     private final AtomicInteger failedCount = new AtomicInteger();
+    private final AtomicBoolean isOverdue = new AtomicBoolean();
 
     Fetch(long key) {
       this.key = key;
@@ -267,6 +313,13 @@ public final class ValueFetcher {
       }
     }
 
+    /** Hedges only once, since all owners of an overloaded cluster are overdue. */
+    void handleOverdue() {
+      if (canHedge() && isOverdue.compareAndSet(false, true)) {
+        requestFromNextOwner(true);
+      }
+    }
+
     void requestFromNextOwner() {
       requestFromNextOwner(false);
     }
@@ -278,8 +331,24 @@ public final class ValueFetcher {
       }
       if (ownerIds[index] == node.getNodeId()) {
         computeLocally();
+        watchLocalValue();
       } else {
         new Transfer(this, owners.computeIfAbsent(ownerIds[index], Owner::new), isHedge).start();
+      }
+    }
+
+    private void watchLocalValue() {
+      if (canHedge()) {
+        var _ =
+            holdResponse(key, result.thenApply(_ -> COMPUTED))
+                .thenAccept(
+                    status -> {
+                      if (Arrays.equals(status, OVERDUE)) {
+                        handleOverdue();
+                      } else {
+                        watchLocalValue();
+                      }
+                    });
       }
     }
 
@@ -408,8 +477,11 @@ public final class ValueFetcher {
         fetch.result.cancel(false);
       }
       if (!fetch.result.isDone()) {
+        byte[] request = encodeRequest(offset);
         var _ =
-            node.callNode(owner.id, encodeRequest(offset), CALL_TIMEOUT)
+            (offset > 0 || values.isLarge(fetch.key)
+                    ? node.callNodeInBulk(owner.id, request, CALL_TIMEOUT)
+                    : node.callNode(owner.id, request, CALL_TIMEOUT))
                 .thenAccept(chunk -> acceptChunk(offset, chunk))
                 .exceptionally(
                     _ -> {
@@ -450,7 +522,10 @@ public final class ValueFetcher {
 
     private void acceptChunk(int offset, byte[] chunk) {
       owner.contactNanos = clockNanos;
-      if (chunk.length == 0) {
+      if (chunk.length < CHUNK_HEADER_BYTES) {
+        if (Arrays.equals(chunk, OVERDUE)) {
+          fetch.handleOverdue();
+        }
         requestChunk(offset);
         return;
       }

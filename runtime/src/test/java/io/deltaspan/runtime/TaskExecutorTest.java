@@ -41,6 +41,31 @@ class TaskExecutorTest {
   }
 
   @Test
+  void startsTasksByUrgencyAndThenInOrder() {
+    blockThread();
+    TaskExecutor.Queue queue = executor.createQueue(Priority.NORMAL);
+    for (String name : List.of("0a", "1a", "3a", "1b", "0b", "3b", "2a")) {
+      results.add(queue.submitUrgentTask(name.charAt(0) - '0', 0, () -> order.add(name)));
+    }
+    runAllTasks();
+    assertThat(order).containsExactly("3a", "3b", "2a", "1a", "1b", "0a", "0b");
+  }
+
+  @Test
+  void runsOnlyImmediateTasksBesideARunningTask() {
+    blockThread();
+    TaskExecutor.Queue queue = executor.createQueue(Priority.NORMAL);
+    results.add(queue.submitUrgentTask(5, 0, () -> order.add("urgent")));
+    for (int round = 0; round < 100; round++) {
+      assertThat(queue.submitUrgentTask(TaskExecutor.IMMEDIATE, 1 << 10, () -> true))
+          .succeedsWithin(Duration.ofSeconds(20));
+    }
+    assertThat(order).isEmpty();
+    runAllTasks();
+    assertThat(order).containsExactly("urgent");
+  }
+
+  @Test
   void prefersHighPriorityWithoutStarvingLowPriority() {
     blockThread();
     submitTasks("low", Priority.LOW, 10, 10);

@@ -27,6 +27,9 @@ class ValueFetcherTest {
   private final CountDownLatch remainingHeartbeats = new CountDownLatch(3);
   private final AtomicInteger valueCallCount = new AtomicInteger();
   private volatile int slowLinkId = -1;
+  private volatile boolean isRunnable;
+  private volatile boolean isLarge;
+  private final AtomicInteger bulkCallCount = new AtomicInteger();
 
   /** If set, it serves all chunks of node 0 but the first. */
   private volatile ValueFetcher laterGeneration;
@@ -96,6 +99,22 @@ class ValueFetcherTest {
     }
 
     @Override
+    public CompletableFuture<byte[]> callNodeInBulk(int nodeId, byte[] request, Duration timeout) {
+      bulkCallCount.incrementAndGet();
+      return callNode(nodeId, request, timeout);
+    }
+
+    @Override
+    public boolean isLarge(long key) {
+      return isLarge;
+    }
+
+    @Override
+    public boolean isRunnable(long key) {
+      return isRunnable;
+    }
+
+    @Override
     public <T> CompletableFuture<T> submitWork(long memoryBytes, Supplier<T> function) {
       return gate.thenApply(_ -> function.get());
     }
@@ -125,6 +144,29 @@ class ValueFetcherTest {
   void transfersValueInChunks(int length) {
     verifyFetch(length);
     assertThat(computingIds).contains(0).doesNotContain(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requestsChunksThatAreKnownToBeLargeInBulk(boolean isKnown) {
+    isLarge = isKnown;
+    verifyFetch(1 << 20);
+    assertThat(bulkCallCount).hasValue(isKnown ? 4 : 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void hedgesARunnableValueWhoseOwnerDoesNotComputeIt(int callerId) {
+    isRunnable = true;
+    stalledOwnerCounts.put(5L, 1);
+    assertThat(fetchers.get(callerId).fetchValue(5).join()).isEqualTo(createValue(5));
+    assertThat(computingIds).contains(0, 1);
+
+    // The owner keeps its other values.
+    computingIds.clear();
+    assertThat(fetchers.get(callerId).fetchValue(6).join()).isEqualTo(createValue(6));
+    assertThat(computingIds).contains(0);
+    fetchers.forEach(ValueFetcher::close);
   }
 
   @Test

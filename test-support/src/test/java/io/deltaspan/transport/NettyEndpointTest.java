@@ -90,6 +90,23 @@ class NettyEndpointTest {
   }
 
   @Test
+  void answersABulkCallOverItsOwnConnection() {
+    try (EndpointCluster cluster = startCluster(true)) {
+      RpcMethod<Integer, byte[]> bulk = GENERATE.createBulkVariant();
+      cluster.getEndpoint(1).register(bulk, NettyEndpointTest::generateBytes);
+      NettyEndpoint caller = cluster.getEndpoint(0);
+      for (int length : new int[] {0, 131_073, 5_000_000}) {
+        assertThat(caller.call(cluster.getAddress(1), bulk, length, TIMEOUT).join())
+            .isEqualTo(generateBytes(length));
+      }
+      assertThat(caller.countConnections()).isEqualTo(1);
+
+      caller.call(cluster.getAddress(1), GENERATE, 1, TIMEOUT).join();
+      assertThat(caller.countConnections()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void reportsFailuresWithTheirCodes() {
     try (EndpointCluster cluster = startCluster(true)) {
       NettyEndpoint caller = cluster.getEndpoint(0);

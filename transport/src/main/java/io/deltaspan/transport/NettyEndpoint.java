@@ -146,7 +146,7 @@ public final class NettyEndpoint implements RpcEndpoint {
   private <Q, R> void registerHandler(
       RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler, int maxThreadCount) {
     server.registerHandler(
-        method.name(),
+        method,
         request ->
             handler
                 .apply(method.requestCodec().decoder().apply(request))

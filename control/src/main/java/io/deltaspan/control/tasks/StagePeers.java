@@ -43,6 +43,8 @@ final class StagePeers implements StageNode {
           new RpcMethod.Codec<>(Request::encode, Request::decode),
           RpcMethod.Codec.BYTES);
 
+  static final RpcMethod<Request, byte[]> BULK_CALL = CALL.createBulkVariant();
+
   private final NodeServices services;
   private final long artifactId;
   private final int selfId;
@@ -98,12 +100,29 @@ final class StagePeers implements StageNode {
   }
 
   @Override
+  public int[] listReplicaAndStandbyNodeIds(int snapshotPart, int standbyPart) {
+    return layout.sortSlowLast(
+        StageNode.insertStandby(
+            layout.listReplicaNodeIds(snapshotPart), layout.listReplicaNodeIds(standbyPart)[0]));
+  }
+
+  @Override
   public int getTimeoutScale() {
     return services.endpoint().getTimeoutScale();
   }
 
   @Override
   public CompletableFuture<byte[]> callNode(int nodeId, byte[] request, Duration timeout) {
+    return startCall(CALL, nodeId, request, timeout);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> callNodeInBulk(int nodeId, byte[] request, Duration timeout) {
+    return startCall(BULK_CALL, nodeId, request, timeout);
+  }
+
+  private CompletableFuture<byte[]> startCall(
+      RpcMethod<Request, byte[]> method, int nodeId, byte[] request, Duration timeout) {
     // Such a node may answer promptly, and still wait for inputs that it cannot reach.
     if (isNewlyExcluded(nodeId)) {
       return CompletableFuture.failedFuture(describeExclusion(nodeId));
@@ -111,7 +130,7 @@ final class StagePeers implements StageNode {
     CompletableFuture<byte[]> response =
         services
             .endpoint()
-            .call(layout.getAddress(nodeId), CALL, new Request(artifactId, request), timeout);
+            .call(layout.getAddress(nodeId), method, new Request(artifactId, request), timeout);
     if (nodeId != selfId) {
       var _ =
           response.thenAccept(
@@ -125,7 +144,13 @@ final class StagePeers implements StageNode {
 
   @Override
   public <T> CompletableFuture<T> submitWork(long memoryBytes, Supplier<T> function) {
+    return submitWork(1, memoryBytes, function);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> submitWork(int urgency, long memoryBytes, Supplier<T> function) {
     return queue.submitUrgentTask(
+        urgency,
         computeReservation(memoryBytes),
         () -> {
           if (closed) {

@@ -73,13 +73,11 @@ public final class TaskHost {
               return true;
             });
     services.endpoint().registerAsync(TaskStealer.QUERY, this::answerQuery);
-    services
-        .endpoint()
-        .registerAsync(
-            StagePeers.CALL,
-            call ->
-                awaitStage(call.artifactId())
-                    .thenCompose(stage -> stage.handleRequest(call.content())));
+    Function<StagePeers.Request, CompletableFuture<byte[]>> callHandler =
+        call ->
+            awaitStage(call.artifactId()).thenCompose(stage -> stage.handleRequest(call.content()));
+    services.endpoint().registerAsync(StagePeers.CALL, callHandler);
+    services.endpoint().registerAsync(StagePeers.BULK_CALL, callHandler);
   }
 
   /** Ends the stages that are not in {@code newest}, which is the newest fence seen. */

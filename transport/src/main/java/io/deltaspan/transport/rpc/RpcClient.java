@@ -100,7 +100,7 @@ public final class RpcClient {
     if (header.length > Message.MAX_HEADER_BYTES) {
       throw new IllegalArgumentException("the method name is too long: " + methodName);
     }
-    boolean isBulk = payload.length > RpcServer.MAX_CONTROL_PAYLOAD_BYTES;
+    boolean isBulk = method.isBulk() || payload.length > RpcServer.MAX_CONTROL_PAYLOAD_BYTES;
     TrafficClass smallClass = method.isUrgent() ? TrafficClass.URGENT : TrafficClass.CONTROL;
     call.sendMessage(
         isBulk ? TrafficClass.BULK : smallClass,

@@ -33,7 +33,8 @@ public final class RpcServer {
   private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(250);
 
   /** A handler with its own threads, so that a slow method never delays another. */
-  private record Service(Function<byte[], CompletableFuture<byte[]>> handler, TaskQueue tasks) {}
+  private record Service(
+      Function<byte[], CompletableFuture<byte[]>> handler, TaskQueue tasks, boolean isBulk) {}
 
   private record CallKey(String callerAddress, long callId) {}
 
@@ -52,8 +53,12 @@ public final class RpcServer {
 
   /** A handler that returns an incomplete future holds no thread until its response. */
   public void registerHandler(
-      String methodName, Function<byte[], CompletableFuture<byte[]>> handler, int maxThreadCount) {
-    services.put(methodName, new Service(handler, new TaskQueue(executor, maxThreadCount)));
+      RpcMethod<?, ?> method,
+      Function<byte[], CompletableFuture<byte[]>> handler,
+      int maxThreadCount) {
+    services.put(
+        method.name(),
+        new Service(handler, new TaskQueue(executor, maxThreadCount), method.isBulk()));
   }
 
   /** Passes the {@code RESPONSE} or {@code FAILURE} message to {@code responder}. */
@@ -107,10 +112,13 @@ public final class RpcServer {
   public void handleRequest(Connection connection, Message request) {
     ByteReader header = new ByteReader(request.header());
     long callId = header.getLong();
-    boolean isBulk = request.length() > MAX_CONTROL_PAYLOAD_BYTES;
+    String methodName = header.getString();
+    Service service = services.get(methodName);
+    boolean isBulk =
+        request.length() > MAX_CONTROL_PAYLOAD_BYTES || (service != null && service.isBulk());
     invokeHandler(
         callId,
-        header.getString(),
+        methodName,
         header.hasRemaining() ? header.getString() : null,
         request.payload(),
         response -> {

@@ -14,6 +14,7 @@ import io.deltaspan.format.result.DistanceCodec;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.StageNode;
+import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.runtime.ValueFetcher;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
@@ -23,6 +24,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -58,6 +60,9 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   /** Rotates the homes of each level, so that no node has the first block of every level. */
   static final int GOLDEN_RATIO = 0x9e3779b9;
+
+  /** A level with more values per node queues them, so a waiting one is not overdue. */
+  private static final int MAX_HEDGED_VALUES_PER_NODE = 8;
 
   /** Wider blocks of the top graph mean that every worker searches, so none is free to hedge. */
   private static final int MAX_HEDGED_WIDTH = 2;
@@ -117,6 +122,11 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final FutureCache<Integer, Map<Integer, UpwardSearch>> cellSearches = new FutureCache<>();
   private final FutureCache<Key, GroupBlock> blocks = new FutureCache<>();
 
+  /** The exits and blocks that may be hedged, and whose input values have arrived. */
+  private final Set<Key> runnableKeys = ConcurrentHashMap.newKeySet();
+
+  private final int maxHedgedCount;
+
   /** The values that are requested in chunks, and that no block holds. */
   private final FutureCache<Key, byte[]> encodings = new FutureCache<>();
 
@@ -143,6 +153,7 @@ final class LevelDataflow implements ValueFetcher.Values {
       sourceGroups[level + 1] =
           Arrays.stream(sourceGroups[level]).map(getGroups(level)::findGroup).toArray();
     }
+    maxHedgedCount = MAX_HEDGED_VALUES_PER_NODE * node.listNodeIds().length;
     fetcher = new ValueFetcher(node, this);
     chunks = new ChunkValues(node, snapshot, indexParts, fetcher);
     top = new TopBlocks(node, snapshot, indexParts, summary, plan, chunks, this);
@@ -274,7 +285,49 @@ final class LevelDataflow implements ValueFetcher.Values {
     if (key.level() == ChunkValues.LEVEL) {
       return chunks.listOwnerIds(key);
     }
-    return node.listReplicaNodeIds(findHomeCell(key.level(), key.group(), key.source()));
+    int homeCell = findHomeCell(key.level(), key.group(), key.source());
+    if (key.level() <= 0 || key.level() == topLevel) {
+      return node.listReplicaNodeIds(homeCell);
+    }
+    // The owner of the next block has the group's program, and the same peers.
+    int nextSource = (key.source() / getWidth(key) + 1) * getWidth(key);
+    return node.listReplicaAndStandbyNodeIds(
+        homeCell,
+        findHomeCell(
+            key.level(), key.group(), nextSource < plan.sourceAddresses().length ? nextSource : 0));
+  }
+
+  private int getWidth(Key key) {
+    return plan.blockWidths()[key.level()];
+  }
+
+  /** Rows are large unless they are the differences of a what-if, or those of a few sources. */
+  @Override
+  public boolean isLarge(long packedKey) {
+    Key key = Key.unpack(packedKey);
+    return key.level() > CELL_LEVEL
+        && key.output() != Key.EXIT
+        && !plan.packsCells()
+        && plan.sourceAddresses().length >= DistanceRows.BLOCK_WIDTH;
+  }
+
+  @Override
+  public boolean isRunnable(long packedKey) {
+    Key key = Key.unpack(packedKey);
+    return runnableKeys.contains(
+        new Key(key.level(), key.group(), key.source(), Math.min(key.output(), 0)));
+  }
+
+  /** Marks {@code key} once {@code inputs} have arrived, if its level has few such values. */
+  private void markRunnable(Key key, CompletableFuture<?> inputs) {
+    int sourceCount = plan.sourceAddresses().length;
+    int valueCount =
+        key.output() == Key.EXIT
+            ? sourceCount
+            : getGroups(key.level()).countGroups() * Math.ceilDiv(sourceCount, getWidth(key));
+    if (valueCount <= maxHedgedCount) {
+      var _ = inputs.thenRun(() -> runnableKeys.add(key));
+    }
   }
 
   /**
@@ -428,6 +481,7 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   private CompletableFuture<UpwardSearch> computeSearch(Key key) {
     if (key.level() == CELL_LEVEL) {
+      markRunnable(key, CompletableFuture.completedFuture(key));
       return (plan.batchesSearches()
               ? cellSearches.getFuture(key.group(), cell -> searchCell(cell, streamSources(cell)))
               : searchCell(key.group(), IntStream.of(key.source())))
@@ -436,6 +490,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     CompletableFuture<GroupIndex> group = loadGroup(key.level(), key.group());
     CompletableFuture<long[]> exit =
         traceArrival("receive exits", key.level(), fetchExit(key.level() - 1, key.source()));
+    markRunnable(key, exit);
     int member =
         findGroup(key.level() - 1, key.source())
             - getGroups(key.level()).firstMembers()[key.group()];
@@ -443,6 +498,7 @@ final class LevelDataflow implements ValueFetcher.Values {
         .thenCompose(
             _ ->
                 node.submitWork(
+                    TaskExecutor.IMMEDIATE,
                     0,
                     () ->
                         callTraced(
@@ -461,6 +517,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   /** Returns the upward searches of {@code sources}, for which it loads their cell once. */
   private CompletableFuture<Map<Integer, UpwardSearch>> searchCell(int cell, IntStream sources) {
     return node.submitWork(
+        plan.batchesSearches() ? getUrgency(topLevel + 1) : TaskExecutor.IMMEDIATE,
         plan.computeCellReservation(snapshot, cell),
         () -> {
           SweepProgram program = loadCell(cell);
@@ -500,13 +557,20 @@ final class LevelDataflow implements ValueFetcher.Values {
     CompletableFuture<InputRows> rows = fetchRows(level, key.group(), from, to, block.getMemo());
     CompletableFuture<List<UpwardSearch>> seeds = listSearches(level, key.group(), from, to);
     CompletableFuture<GroupIndex> group = loadGroup(level, key.group());
+    markRunnable(key, rows);
     return CompletableFuture.allOf(group, rows, seeds)
         .thenCompose(
             _ ->
                 node.submitWork(
+                    getUrgency(level),
                     plan.computeReservation(
                         BatchSweeper.estimateGroupBytes(group.join().program())),
                     () -> sweepGroup(key, block, group.join(), rows.join(), seeds.join())));
+  }
+
+  /** More cells wait for a value of a higher level. */
+  static int getUrgency(int level) {
+    return 1 + level - CELL_LEVEL;
   }
 
   private int[] listMemberParts(int level, int group) {
