@@ -19,6 +19,16 @@ public interface StageNode {
   /** Returns the nodes of the stage, the same on all of them. */
   int[] listNodeIds();
 
+  /** Returns the workers of all nodes of the stage. */
+  default int countWorkers() {
+    return listNodeIds().length;
+  }
+
+  /** Returns {@code nodeIds} with the slow nodes last, in the same order on all nodes. */
+  default int[] sortSlowLast(int[] nodeIds) {
+    return nodeIds;
+  }
+
   /**
    * Returns the nodes of the stage that hold a part of the snapshot, or that stand in for its
    * replica nodes: at least one, the preferred one first, slow ones last, and the same on all

@@ -14,6 +14,7 @@ import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -92,6 +93,16 @@ final class StagePeers implements StageNode {
   @Override
   public int[] listNodeIds() {
     return layout.listNodeIds();
+  }
+
+  @Override
+  public int countWorkers() {
+    return Arrays.stream(layout.listNodeIds()).map(layout::countWorkers).sum();
+  }
+
+  @Override
+  public int[] sortSlowLast(int[] nodeIds) {
+    return layout.sortSlowLast(nodeIds);
   }
 
   @Override

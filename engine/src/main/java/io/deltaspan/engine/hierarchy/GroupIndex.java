@@ -10,7 +10,6 @@ import io.deltaspan.format.index.SweepProgram;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * The sweep of a group: of the cores of consecutive members, merged and contracted again. Its part
@@ -37,12 +36,17 @@ public record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
     return indexParts.getDecoded(partIndex, DECODER).orientArcs(indexParts.isReversed());
   }
 
-  /** Returns the same group, and takes the part's bytes from {@code content} on a cache miss. */
-  public static GroupIndex load(PartSource indexParts, int partIndex, Supplier<byte[]> content) {
+  /** Returns the same group, and reads it through {@code broadcast} on a cache miss. */
+  public static GroupIndex load(PartSource indexParts, int partIndex, PartBroadcast broadcast) {
     boolean reverses = indexParts.isReversed();
     PartSource forwardParts = indexParts.orientArcs(reverses);
     return forwardParts
-        .getComposed(partIndex, DECODER, () -> decode(content.get()), DECODER.sizeInBytes())
+        .getComposed(
+            partIndex,
+            DECODER,
+            () ->
+                decode(broadcast.readSections(partIndex, name -> !StoredGraph.readsSection(name))),
+            DECODER.sizeInBytes())
         .orientArcs(reverses);
   }
 

@@ -58,18 +58,18 @@ public record TopGraph(IndexSummary summary, PartSource indexParts, PartBroadcas
     return TopGraphStripes.mapConcurrently(
         members.size(),
         index ->
-            summary.top.hasOpenGroups()
+            summary.update != null
                 ? loadCore(members.get(index).partIndex())
                 : summary.locateStripes().readGroup(broadcast, index, indexParts.isReversed()));
   }
 
-  /** The top graphs of a base's what-ifs have their large cores in common. */
+  /** The top graphs of a base and its what-ifs have their large cores in common. */
   private StoredGraph loadCore(int partIndex) {
     return indexParts.getComposed(
         partIndex,
         CORE,
         () -> {
-          byte[] prefix = broadcast.readPrefix(partIndex, StoredGraph::readsSection);
+          byte[] prefix = broadcast.readSections(partIndex, StoredGraph::readsSection);
           return StoredGraph.read(
               IndexSections.open(prefix, "group index"), indexParts.isReversed());
         },

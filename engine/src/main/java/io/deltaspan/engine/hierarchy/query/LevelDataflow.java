@@ -59,7 +59,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private static final int MIN_BROADCAST_BLOCK_COUNT = 16;
 
   /** Rotates the homes of each level, so that no node has the first block of every level. */
-  static final int GOLDEN_RATIO = 0x9e3779b9;
+  private static final int GOLDEN_RATIO = 0x9e3779b9;
 
   /** A level with more values per node queues them, so a waiting one is not overdue. */
   private static final int MAX_HEDGED_VALUES_PER_NODE = 8;
@@ -113,7 +113,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final int[][] sourceGroups;
 
   private final ValueFetcher fetcher;
-  private final ChunkValues chunks;
+  private final ChunkValues programs;
   private final TopBlocks top;
   private final LongAdder sweptArcCount = new LongAdder();
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
@@ -155,8 +155,14 @@ final class LevelDataflow implements ValueFetcher.Values {
     }
     maxHedgedCount = MAX_HEDGED_VALUES_PER_NODE * node.listNodeIds().length;
     fetcher = new ValueFetcher(node, this);
-    chunks = new ChunkValues(node, snapshot, indexParts, fetcher);
-    top = new TopBlocks(node, snapshot, indexParts, summary, plan, chunks, this);
+    programs =
+        new ChunkValues(
+            ChunkValues.PROGRAM_LEVEL,
+            node.getNodeId(),
+            indexParts,
+            fetcher,
+            this::listBlockNodeIds);
+    top = new TopBlocks(node, snapshot, indexParts, summary, plan, this);
   }
 
   ValueFetcher getFetcher() {
@@ -171,7 +177,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     cellSearches.close();
     encodings.close();
     groups.close();
-    chunks.close();
+    programs.close();
     top.close();
   }
 
@@ -282,11 +288,14 @@ final class LevelDataflow implements ValueFetcher.Values {
   @Override
   public int[] listOwnerIds(long packedKey) {
     Key key = Key.unpack(packedKey);
-    if (key.level() == ChunkValues.LEVEL) {
-      return chunks.listOwnerIds(key);
+    if (key.level() == ChunkValues.PROGRAM_LEVEL) {
+      return programs.listOwnerIds(key);
+    }
+    if (key.level() < CELL_LEVEL || key.level() == topLevel) {
+      return top.listOwnerIds(key);
     }
     int homeCell = findHomeCell(key.level(), key.group(), key.source());
-    if (key.level() <= 0 || key.level() == topLevel) {
+    if (key.level() <= 0) {
       return node.listReplicaNodeIds(homeCell);
     }
     // The owner of the next block has the group's program, and the same peers.
@@ -295,6 +304,18 @@ final class LevelDataflow implements ValueFetcher.Values {
         homeCell,
         findHomeCell(
             key.level(), key.group(), nextSource < plan.sourceAddresses().length ? nextSource : 0));
+  }
+
+  /** Returns the distinct first owners of the blocks of the group with {@code partIndex}. */
+  private int[] listBlockNodeIds(int partIndex) {
+    int level =
+        (int) summary.levels.stream().filter(each -> each.getEndPart() <= partIndex).count();
+    int group = partIndex - summary.levels.get(level).firstPart();
+    int width = plan.blockWidths()[level];
+    return IntStream.range(0, Math.ceilDiv(plan.sourceAddresses().length, width))
+        .map(block -> listOwnerIds(new Key(level, group, block * width, 0).pack())[0])
+        .distinct()
+        .toArray();
   }
 
   private int getWidth(Key key) {
@@ -347,7 +368,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   }
 
   /** Maps the unsigned 32-bit {@code fraction} to {@code [0, count)}. */
-  static int scaleFraction(int fraction, int count) {
+  private static int scaleFraction(int fraction, int count) {
     return (int) ((Integer.toUnsignedLong(fraction) * count) >>> 32);
   }
 
@@ -358,8 +379,10 @@ final class LevelDataflow implements ValueFetcher.Values {
       return getSearch(key.level(), key.source())
           .thenApply(search -> search.writeExit(layout, new ByteWriter()).toByteArray());
     }
-    if (key.level() == ChunkValues.LEVEL) {
-      return chunks.computeValue(key);
+    if (key.level() < CELL_LEVEL) {
+      return key.level() == ChunkValues.PROGRAM_LEVEL
+          ? programs.computeValue(key)
+          : top.computeValue(key);
     }
     if (key.level() == CELL_LEVEL) {
       return encodings.getFuture(key, _ -> cellPartFunction.apply(key.group()));
@@ -451,8 +474,7 @@ final class LevelDataflow implements ValueFetcher.Values {
       return summary.levels.get(level).loadGroup(indexParts, group);
     }
     int partIndex = summary.levels.get(level).firstPart() + group;
-    return GroupIndex.load(
-        indexParts, partIndex, () -> chunks.getBroadcast().readPrefix(partIndex, _ -> true));
+    return GroupIndex.load(indexParts, partIndex, programs.getBroadcast());
   }
 
   /** These parts are on other nodes, and waiting for them must not block a worker. */

@@ -2,6 +2,7 @@ package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.TopGraph;
+import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.StageNode;
@@ -20,7 +21,11 @@ final class TopBlocks {
   private final PartSource indexParts;
   private final IndexSummary summary;
   private final IndexedBatchPlan plan;
-  private final ChunkValues chunks;
+  private final ChunkValues cores;
+  private final TopSearchers searchers;
+  private final int topLevel;
+  private final int blockWidth;
+  private final int blockCount;
   private final LevelDataflow dataflow;
   private final LongAdder scannedArcCount = new LongAdder();
   private final FutureCache<Integer, TopSearch> topGraph = new FutureCache<>();
@@ -31,15 +36,39 @@ final class TopBlocks {
       PartSource indexParts,
       IndexSummary summary,
       IndexedBatchPlan plan,
-      ChunkValues chunks,
       LevelDataflow dataflow) {
     this.node = node;
     this.snapshot = snapshot;
     this.indexParts = indexParts;
     this.summary = summary;
     this.plan = plan;
-    this.chunks = chunks;
     this.dataflow = dataflow;
+    topLevel = summary.levels.size();
+    blockWidth = Math.min(plan.blockWidths()[topLevel], plan.sourceAddresses().length);
+    blockCount = Math.ceilDiv(plan.sourceAddresses().length, blockWidth);
+    searchers = TopSearchers.create(node);
+    cores =
+        new ChunkValues(
+            ChunkValues.CORE_LEVEL,
+            node.getNodeId(),
+            indexParts,
+            dataflow.getFetcher(),
+            _ -> searchers.listNodeIds(blockCount));
+  }
+
+  /** Returns the owners of a block of the top graph, or of a key of {@link #computeValue}. */
+  int[] listOwnerIds(Key key) {
+    if (key.level() == ChunkValues.CORE_LEVEL) {
+      return cores.listOwnerIds(key);
+    }
+    // A block as wide as those of the last level is searched on a node that needs its rows.
+    return plan.blockWidths()[topLevel] == plan.blockWidths()[topLevel - 1]
+        ? node.listReplicaNodeIds(dataflow.findHomeCell(topLevel, 0, key.source()))
+        : searchers.listBlockOwnerIds(key.source() / blockWidth, blockCount);
+  }
+
+  CompletableFuture<byte[]> computeValue(Key key) {
+    return cores.computeValue(key);
   }
 
   /** Completes {@code block} for the sources {@code from} to {@code to}, exclusive. */
@@ -55,6 +84,7 @@ final class TopBlocks {
         .thenCompose(
             _ ->
                 node.submitWork(
+                    LevelDataflow.getUrgency(topLevel),
                     limitReservation(
                         wordCount
                             * (SEARCH_BYTES_PER_WORD + TopSearch.BYTES_PER_WORD * (to - from))),
@@ -70,11 +100,9 @@ final class TopBlocks {
 
   private TopSearch loadSearch() {
     long startNanos = System.nanoTime();
-    int blockWidth =
-        Math.min(plan.blockWidths()[summary.levels.size()], plan.sourceAddresses().length);
     TopSearch search =
         TopSearch.load(
-            new TopGraph(summary, indexParts, chunks.getBroadcast()),
+            new TopGraph(summary, indexParts, cores.getBroadcast()),
             snapshot.weightFormat(),
             blockWidth);
     node.recordPhase("load top", startNanos);
@@ -91,6 +119,7 @@ final class TopBlocks {
   }
 
   void close() {
+    cores.close();
     topGraph.close();
   }
 }

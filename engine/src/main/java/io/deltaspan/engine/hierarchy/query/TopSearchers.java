@@ -1,0 +1,47 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import io.deltaspan.runtime.StageNode;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * The nodes that load and search the top graph (journal/top-broadcast.md). A batch fills all
+ * workers of a node before it uses the next one. Every batch takes the nodes in the same order, so
+ * their caches have the cores that its top graph shares with earlier ones.
+ *
+ * @param nodeIds all nodes of the stage; slow ones are last
+ * @param nodeWorkerCount the mean workers of a node
+ */
+record TopSearchers(int[] nodeIds, int nodeWorkerCount) {
+  /** A value's later owners are other searchers, which have loaded the graph already. */
+  private static final int OWNER_COUNT = 3;
+
+  static TopSearchers create(StageNode node) {
+    // The first nodes of a cluster are usually its voters, and one of those is the busy leader.
+    int[] nodeIds = node.sortSlowLast(IntArrays.reverse(node.listNodeIds().clone()));
+    return new TopSearchers(nodeIds, Math.max(1, node.countWorkers() / nodeIds.length));
+  }
+
+  /** Returns the nodes of {@code searchCount} searches. */
+  int[] listNodeIds(int searchCount) {
+    return Arrays.copyOf(nodeIds, countNodes(searchCount));
+  }
+
+  /** Consecutive blocks have the same node, since the same nodes need their rows. */
+  int[] listBlockOwnerIds(int block, int blockCount) {
+    int nodeCount = countNodes(blockCount);
+    return listOwnerIds(block * nodeCount / blockCount, nodeCount);
+  }
+
+  private int countNodes(int searchCount) {
+    return Math.min(nodeIds.length, Math.ceilDiv(searchCount, nodeWorkerCount));
+  }
+
+  private int[] listOwnerIds(int firstIndex, int nodeCount) {
+    int modulus = Math.min(nodeIds.length, Math.max(OWNER_COUNT, nodeCount));
+    return IntStream.range(firstIndex, firstIndex + Math.min(OWNER_COUNT, modulus))
+        .map(index -> nodeIds[index % modulus])
+        .toArray();
+  }
+}
