@@ -1,7 +1,5 @@
 package io.deltaspan.ingest.derive;
 
-import static io.deltaspan.format.snapshot.EdgeEntries.NO_CELL;
-
 import io.deltaspan.api.Change;
 import io.deltaspan.common.Futures;
 import io.deltaspan.common.Hashing;
@@ -44,8 +42,10 @@ final class ChangeRouter implements ChangeTable.Router {
   private static final int MIN_BATCH_LENGTH = 1 << 12;
   private static final int MAX_BATCH_LENGTH = 1 << 22;
 
-  /** A sorted batch has at least this many rows, so that its blocks for the cells are not tiny. */
-  private static final int BATCH_ROWS_PER_CELL = 64;
+  /**
+   * The rows per cell that a worker collects before it sends them; a block's header is 30 bytes.
+   */
+  private static final int BATCH_ROWS_PER_CELL = 1024;
 
   private static final int CACHED_BATCH_LENGTH = 1 << 15;
 
@@ -61,9 +61,6 @@ final class ChangeRouter implements ChangeTable.Router {
   private final RowViolations violations;
   private final List<RowPartitions> routedTables = new ArrayList<>();
   private BaseSnapshot base;
-
-  /** The columns of one batch by cell, which the next batch overwrites. */
-  private long[][] grouped = new long[0][];
 
   ChangeRouter(
       Worker worker,
@@ -105,17 +102,25 @@ final class ChangeRouter implements ChangeTable.Router {
     // The partitions are the cells, and then the shards.
     RowPartitions rows =
         new RowPartitions(memory.store(), hasReverseWeights(table) ? 3 : 2, batchLength);
+    CellBatcher batcher =
+        new CellBatcher(
+            cellCount,
+            // Each worker starts with other cells, so that no node receives from all at once.
+            (int) ((long) exchange.getRank() * cellCount / exchange.getWorkerCount()),
+            Math.min(
+                batchLength, Math.max(CACHED_BATCH_LENGTH, (long) BATCH_ROWS_PER_CELL * cellCount)),
+            violations);
     rows.shuffleRows(
         exchange,
         this::findRank,
         sender -> {
-          LookupWindow window = new LookupWindow(sender, batchLength / 2);
+          LookupWindow window = new LookupWindow(sender, batcher, batchLength / 2);
           producer.accept(
               chunk -> window.sendRanges(directory.shardFirstIds(), RowPartitions.sortRows(chunk)));
           window.finishLookups(0);
+          batcher.sendBatch(sender);
         });
     worker.reportProgress("finding the changed edges", 0.5);
-    int minLength = Math.max(CACHED_BATCH_LENGTH, BATCH_ROWS_PER_CELL * cellCount);
     rows.shuffleRows(
         exchange,
         this::findRank,
@@ -125,17 +130,17 @@ final class ChangeRouter implements ChangeTable.Router {
               exchange.checkAborted();
               rows.readBatches(
                   partition,
-                  minLength,
+                  CACHED_BATCH_LENGTH,
                   columns ->
-                      sendToCells(
+                      batcher.addRows(
                           sender,
                           columns,
                           directory.findEntries(partition - cellCount, columns[EDGE_ID])));
               rows.releasePartition(partition);
             }
           }
+          batcher.sendBatch(sender);
         });
-    grouped = new long[0][];
     routedTables.add(rows);
   }
 
@@ -154,12 +159,14 @@ final class ChangeRouter implements ChangeTable.Router {
     private record Lookup(int shard, long[][] columns, Future<Optional<EdgeEntries>> entries) {}
 
     private final RowPartitions.Sender sender;
+    private final CellBatcher batcher;
     private final long maxRowCount;
     private final Queue<Lookup> lookups = new ArrayDeque<>();
     private long rowCount;
 
-    LookupWindow(RowPartitions.Sender sender, long maxRowCount) {
+    LookupWindow(RowPartitions.Sender sender, CellBatcher batcher, long maxRowCount) {
       this.sender = sender;
+      this.batcher = batcher;
       this.maxRowCount = maxRowCount;
     }
 
@@ -200,7 +207,7 @@ final class ChangeRouter implements ChangeTable.Router {
         rowCount -= length;
         Futures.awaitResult(lookup.entries)
             .ifPresentOrElse(
-                entries -> sendToCells(sender, lookup.columns, entries),
+                entries -> batcher.addRows(sender, lookup.columns, entries),
                 () -> sender.sendRows(cellCount + lookup.shard, lookup.columns, 0, length));
       }
     }
@@ -210,50 +217,6 @@ final class ChangeRouter implements ChangeTable.Router {
     return table.change == Change.UPDATE_WEIGHTS
         && base.layout().directed()
         && table.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT);
-  }
-
-  /** Groups the ascending rows by cell, with a counting sort. */
-  private void sendToCells(RowPartitions.Sender sender, long[][] columns, EdgeEntries entries) {
-    long[] ids = columns[EDGE_ID];
-    int[] firstCells = entries.firstCells();
-    int[] secondCells = entries.secondCells();
-    int[] offsets = new int[cellCount + 1];
-    for (int row = 0; row < ids.length; row++) {
-      if (firstCells[row] != NO_CELL) {
-        offsets[firstCells[row] + 1]++;
-      } else if (ChangeTable.requiresEdge(columns[WEIGHT][row])) {
-        violations.addViolation(Kind.UNKNOWN_ID, ids[row]);
-      }
-      if (secondCells[row] != NO_CELL) {
-        offsets[secondCells[row] + 1]++;
-      }
-    }
-    for (int cell = 1; cell < offsets.length; cell++) {
-      offsets[cell] += offsets[cell - 1];
-    }
-    if (grouped.length != columns.length || grouped[EDGE_ID].length < offsets[cellCount]) {
-      grouped = new long[columns.length][offsets[cellCount] + offsets[cellCount] / 8];
-    }
-    for (int column = 0; column < columns.length; column++) {
-      groupColumn(columns[column], entries, offsets.clone(), grouped[column]);
-    }
-    for (int cell = 0; cell + 1 < offsets.length; cell++) {
-      sender.sendRows(cell, grouped, offsets[cell], offsets[cell + 1]);
-    }
-  }
-
-  private static void groupColumn(
-      long[] values, EdgeEntries entries, int[] cursors, long[] output) {
-    int[] firstCells = entries.firstCells();
-    int[] secondCells = entries.secondCells();
-    for (int row = 0; row < values.length; row++) {
-      if (firstCells[row] != NO_CELL) {
-        output[cursors[firstCells[row]]++] = values[row];
-      }
-      if (secondCells[row] != NO_CELL) {
-        output[cursors[secondCells[row]]++] = values[row];
-      }
-    }
   }
 
   /** Collective: checks the ids that need not be in the base, and so may reach no cell. */

@@ -99,7 +99,7 @@ final class WeightEditor {
     WeightConverter.convertRows(weights.weights(), weights.arcCodes(), baseFormat, format);
     CellEdit edit = new CellEdit(cell.topology(), weights, converter);
     for (RowPartitions table : routedTables) {
-      table.readBatches(cell.topology().layout().cellIndex(), 1, edit::applyRows);
+      table.readBlocks(cell.topology().layout().cellIndex(), edit::applyRows);
     }
     long[] codes = edit.codes;
     boolean hasCodes = codes != null && Arrays.stream(codes).anyMatch(code -> code != 0);

@@ -145,6 +145,18 @@ public final class RowPartitions {
     }
   }
 
+  /**
+   * Passes the columns of each block of {@code partition} to {@code handler}. The ids ascend within
+   * a block, but blocks may overlap.
+   */
+  public void readBlocks(int partition, Consumer<long[][]> handler) {
+    for (Segment segment : segmentsOfPartition.getOrDefault(partition, List.of())) {
+      for (Block block : listBlocks(segment.blocks.readBytes())) {
+        handler.accept(decodeBlocks(List.of(block), block.rowCount));
+      }
+    }
+  }
+
   public void releasePartition(int partition) {
     segmentsOfPartition
         .getOrDefault(partition, List.of())
