@@ -2,6 +2,7 @@ package io.deltaspan.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -83,5 +84,13 @@ public interface StageNode {
    */
   default <T> CompletableFuture<T> submitWork(int urgency, long memoryBytes, Supplier<T> function) {
     return submitWork(memoryBytes, function);
+  }
+
+  /**
+   * Submits optional work that outlives the stage, as to {@link IdleExecutor#submitWork}. A node
+   * without such an executor runs it at once.
+   */
+  default void submitIdleWork(long memoryBytes, BooleanSupplier step) {
+    while (step.getAsBoolean()) {}
   }
 }

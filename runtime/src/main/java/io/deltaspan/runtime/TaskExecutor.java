@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -86,6 +87,8 @@ public final class TaskExecutor implements AutoCloseable {
   private final LongSupplier nanoClock;
   private final PriorityGate priorityGate = new PriorityGate();
   private final ResponseDelays responseDelays = new ResponseDelays();
+  private final AtomicInteger runningCount = new AtomicInteger();
+  private final IdleExecutor idleExecutor;
 
   /** The queues with waiting tasks. The executor's monitor guards the state of all queues. */
   private final Set<Queue> backloggedQueues = new LinkedHashSet<>();
@@ -113,6 +116,7 @@ public final class TaskExecutor implements AutoCloseable {
     this.memory = memory;
     this.nanoClock = nanoClock;
     backgroundResumeNanos = nanoClock.getAsLong();
+    idleExecutor = new IdleExecutor(threadCount, memory, this::countSpareProcessors);
   }
 
   public MemoryPool getMemory() {
@@ -127,6 +131,17 @@ public final class TaskExecutor implements AutoCloseable {
   /** Returns the measurements that this node's stages share. */
   public ResponseDelays getResponseDelays() {
     return responseDelays;
+  }
+
+  public IdleExecutor getIdleExecutor() {
+    return idleExecutor;
+  }
+
+  /** A collective stage uses all processors, and a task stage needs one for its messages. */
+  int countSpareProcessors() {
+    return memory.hasStageReservations()
+        ? 0
+        : Math.max(0, threadCount - runningCount.get() - (priorityGate.hasStages() ? 1 : 0));
   }
 
   public int countThreads() {
@@ -267,6 +282,7 @@ public final class TaskExecutor implements AutoCloseable {
   /** Fails the waiting tasks. Running ones finish. */
   @Override
   public void close() {
+    idleExecutor.close();
     List<Entry<?>> waiting = new ArrayList<>();
     synchronized (this) {
       closed = true;
@@ -419,6 +435,7 @@ public final class TaskExecutor implements AutoCloseable {
     }
 
     void execute() {
+      runningCount.incrementAndGet();
       try {
         resumedNanos = nanoClock.getAsLong();
         T value;
@@ -435,6 +452,8 @@ public final class TaskExecutor implements AutoCloseable {
         entry.result().complete(value);
       } catch (RuntimeException | Error failure) {
         reportFailure(failure);
+      } finally {
+        runningCount.decrementAndGet();
       }
     }
 

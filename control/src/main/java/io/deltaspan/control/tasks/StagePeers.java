@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** A stage's access to its node's executor and to the other nodes, with the counters of both. */
@@ -169,6 +170,11 @@ final class StagePeers implements StageNode {
           }
           return callTimed(function);
         });
+  }
+
+  @Override
+  public void submitIdleWork(long memoryBytes, BooleanSupplier step) {
+    services.executor().getIdleExecutor().submitWork(memoryBytes, step);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.build;
 
+import io.deltaspan.engine.VectorSupport;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.engine.hierarchy.simd.EntryArcSelector;
 import io.deltaspan.format.index.EntryProgram;
@@ -7,16 +8,21 @@ import io.deltaspan.format.index.EntrySource;
 import io.deltaspan.format.index.SweepArcs;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.StageNode;
+import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compiles the {@link EntryProgram} of a cached cell when a second batch sweeps it. That costs as
- * much as it saves in five depot runs, so a refresh does not wait for it (journal/entry-arcs.md).
+ * Compiles the {@link EntryProgram} of a cached cell. That costs as much as it saves in five depot
+ * runs, so it is a node's idle work, and no job waits for it (journal/entry-arcs.md).
  */
 public final class EntryCompiler implements EntrySource {
   /** The selection's time per vertex grows with the inputs: about 1 µs per 1,000. */
@@ -25,12 +31,23 @@ public final class EntryCompiler implements EntrySource {
   /** A smaller batch, such as a what-if that reuses most sweeps, does not count. */
   private static final int MIN_SOURCE_COUNT = 256;
 
+  /** A smaller snapshot is swept in less time than the JIT compiler needs for the selection. */
+  private static final long MIN_LOADED_EDGE_COUNT = 1 << 20;
+
+  /** A heap that keeps clearing the selection has no room for it. */
+  private static final int MAX_START_COUNT = 3;
+
   private final SweepProgram program;
   private final CoreCell core;
   private @Nullable EntryCompiler reversed;
 
-  /** Only the second batch compiles; concurrent ones continue without the entry program. */
   private final AtomicInteger batchCount = new AtomicInteger();
+  private final AtomicBoolean isSubmitted = new AtomicBoolean();
+
+  /** Soft, since no memory is reserved between two steps. */
+  private SoftReference<EntryArcSelector> selectorReference = new SoftReference<>(null);
+
+  private int startCount;
 
   private volatile @Nullable EntryProgram entry;
 
@@ -43,35 +60,67 @@ public final class EntryCompiler implements EntrySource {
   public static SweepProgram addEntrySource(SweepProgram program, Supplier<CoreCell> core) {
     int wordCount = program.inArcs().wordCount;
     return wordCount == 1
+            || !VectorSupport.HAS_INTRINSICS
             || wordCount > EntryArcSelector.MAX_WORD_COUNT
             || program.inputCount() > MAX_INPUT_COUNT
         ? program
         : program.withEntry(new EntryCompiler(program, core.get()));
   }
 
-  @Override
-  public @Nullable EntryProgram requestEntry(
-      int sourceCount, long memoryBudgetBytes, Runnable checkCancelled) {
-    if (entry == null
-        && memoryBudgetBytes >= 2 * program.getMemoryBytes()
-        && sourceCount >= MIN_SOURCE_COUNT
-        && batchCount.incrementAndGet() == 2) {
-      try {
-        BitSet selectedArcs =
-            EntryArcSelector.selectArcs(program, listCoreArcs(program, core), checkCancelled);
-        SweepProgram ordered = orderPositions(program, selectedArcs);
-        entry =
-            EntryProgram.create(
-                program,
-                selectedArcs,
-                ordered.localIndexes(),
-                ordered.slots(),
-                ordered.slotCount());
-      } finally {
-        // If this batch was cancelled, the next one compiles.
-        batchCount.set(1);
-      }
+  /**
+   * Records that {@code node} has built a cell of a loaded snapshot, which usually serves many
+   * runs. A derived one usually serves one.
+   */
+  public static void recordLoad(SweepProgram program, SnapshotLayout layout, StageNode node) {
+    if (program.entry() instanceof EntryCompiler compiler
+        && layout.edgeCount() >= MIN_LOADED_EDGE_COUNT) {
+      compiler.submitCompilation(node);
     }
+  }
+
+  /** Records a batch's sweep of a cell. The second large one submits the compilation. */
+  public static void recordSweep(SweepProgram program, int sourceCount, StageNode node) {
+    if (program.entry() instanceof EntryCompiler compiler
+        && sourceCount >= MIN_SOURCE_COUNT
+        && compiler.batchCount.incrementAndGet() == 2) {
+      compiler.submitCompilation(node);
+    }
+  }
+
+  private void submitCompilation(StageNode node) {
+    if (!isSubmitted.getAndSet(true)) {
+      // Waiting work must not retain a program that the cache has evicted.
+      WeakReference<EntryCompiler> reference = new WeakReference<>(this);
+      node.submitIdleWork(
+          2 * program.getMemoryBytes(),
+          () -> reference.get() instanceof EntryCompiler compiler && compiler.runStep());
+    }
+  }
+
+  /** Returns whether another step follows. */
+  private boolean runStep() {
+    EntryArcSelector selector = selectorReference.get();
+    if (selector == null) {
+      if (++startCount > MAX_START_COUNT) {
+        return false;
+      }
+      selectorReference =
+          new SoftReference<>(new EntryArcSelector(program, listCoreArcs(program, core)));
+    } else if (selector.hasNextPass()) {
+      selector.runPass();
+    } else {
+      selectorReference.clear();
+      BitSet selectedArcs = selector.getSelectedArcs();
+      SweepProgram ordered = orderPositions(program, selectedArcs);
+      entry =
+          EntryProgram.create(
+              program, selectedArcs, ordered.localIndexes(), ordered.slots(), ordered.slotCount());
+    }
+    return entry == null;
+  }
+
+  @Override
+  public @Nullable EntryProgram findEntry() {
     return entry;
   }
 

@@ -44,8 +44,13 @@ public record PartBuilder(
    * A part that is not stored yet.
    *
    * @param cacheWriter puts the decoded part in a cache
+   * @param cellProgram that of the decoded part, or null for a group
    */
-  public record Output(PartSize size, byte[] content, Consumer<IndexCache> cacheWriter) {}
+  public record Output(
+      PartSize size,
+      byte[] content,
+      Consumer<IndexCache> cacheWriter,
+      @Nullable SweepProgram cellProgram) {}
 
   /**
    * Contracts a cell of {@code snapshot}, without the arcs that were pruned.
@@ -128,7 +133,10 @@ public record PartBuilder(
         new CellIndex.Part(
             layout.countCells(), EntryCompiler.addEntrySource(program.get(), built::core));
     return new Output(
-        size, part.encode(), cache -> cache.putDecoded(cellIndex, CellIndex.DECODER, decoded));
+        size,
+        part.encode(),
+        cache -> cache.putDecoded(cellIndex, CellIndex.DECODER, decoded),
+        decoded.program());
   }
 
   /** Returns the part of a cell in the layer of {@link CustomizationPlan}s. */
@@ -170,7 +178,8 @@ public record PartBuilder(
     return new Output(
         size,
         group.encodePart(beginPart(built, size)),
-        cache -> cache.putDecoded(partIndex, GroupIndex.DECODER, group));
+        cache -> cache.putDecoded(partIndex, GroupIndex.DECODER, group),
+        null);
   }
 
   /** Counts the {@code ends} that are no ghosts; of the sources, that counts a cut edge once. */

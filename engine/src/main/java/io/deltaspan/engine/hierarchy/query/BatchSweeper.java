@@ -203,7 +203,7 @@ final class BatchSweeper {
     EntryProgram entry =
         program.entry() != null
                 && insideSources.length <= sources.length / MIN_SOURCES_PER_INSIDE_SOURCE
-            ? program.entry().requestEntry(sources.length, memoryBudgetBytes, checkCancelled)
+            ? program.entry().findEntry()
             : null;
     if (entry != null) {
       List<UpwardSearch> noSeeds = Collections.nCopies(searches.size(), UpwardSearch.EMPTY);

@@ -2,10 +2,12 @@ package io.deltaspan.engine.hierarchy.query;
 
 import static io.deltaspan.engine.hierarchy.query.LevelDataflow.CELL_LEVEL;
 
+import io.deltaspan.engine.hierarchy.build.EntryCompiler;
 import io.deltaspan.engine.hierarchy.query.BatchMemos.CellResult;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.StageNode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,7 @@ final class CellParts {
     byte[] encodePart(Runnable checkCancelled);
   }
 
+  private final StageNode node;
   private final SnapshotLayout snapshot;
   private final IndexedBatchPlan plan;
   private final LevelDataflow dataflow;
@@ -30,11 +33,13 @@ final class CellParts {
   private final LongAdder sweptArcCount = new LongAdder();
 
   CellParts(
+      StageNode node,
       SnapshotLayout snapshot,
       IndexedBatchPlan plan,
       LevelDataflow dataflow,
       BatchMemos memos,
       CellTargets targets) {
+    this.node = node;
     this.snapshot = snapshot;
     this.plan = plan;
     this.dataflow = dataflow;
@@ -88,6 +93,7 @@ final class CellParts {
       startNanos = System.nanoTime();
       BatchSweeper.getInstance(layout)
           .sweepCell(program, sweep, plan.workerMemoryBytes(), checkCancelled);
+      EntryCompiler.recordSweep(program, pending.length, node);
     }
     SweepMemo<CellResult> updated =
         memos.isEnabled() ? cached.memo().addResults(inputs, pending, sweep::copyResult) : null;

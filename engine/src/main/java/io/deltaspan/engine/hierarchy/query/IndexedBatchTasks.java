@@ -55,7 +55,12 @@ public final class IndexedBatchTasks implements TaskSet {
     dataflow = new LevelDataflow(node, snapshot, indexParts, plan, memos, this::computeCellPart);
     cells =
         new CellParts(
-            snapshot, plan, dataflow, memos, new CellTargets(targetAddresses, snapshot, plan));
+            node,
+            snapshot,
+            plan,
+            dataflow,
+            memos,
+            new CellTargets(targetAddresses, snapshot, plan));
     levels = new StoredLevels(summary, plan.storedLevel());
     int sourceCount = plan.sourceAddresses().length;
     for (int level = plan.storedLevel(); level >= 0; level--) {

@@ -37,8 +37,10 @@ public final class EntryArcSelector {
   private final IntLaneSweep lanes = new IntLaneSweep();
   private final BitSet selected = new BitSet();
   private int margin;
+  private int firstInput;
 
-  private EntryArcSelector(SweepProgram program, SweepArcs coreArcs) {
+  /** {@code coreArcs} has, by input, the arcs that enter it from other inputs. */
+  public EntryArcSelector(SweepProgram program, SweepArcs coreArcs) {
     SweepArcs arcs = program.inArcs();
     double[] lengths = new double[program.slotCount()];
     int[] depths = new int[program.slotCount()];
@@ -74,18 +76,13 @@ public final class EntryArcSelector {
         arcs.starts, IntStream.range(0, weights.length).map(arcs::getSlot).toArray(), weights);
   }
 
-  /**
-   * Returns the indexes of the entry arcs among {@code program.inArcs()}.
-   *
-   * @param coreArcs by input, the arcs that enter it from other inputs
-   */
-  public static BitSet selectArcs(SweepProgram program, SweepArcs coreArcs, Runnable checkAborted) {
-    EntryArcSelector selector = new EntryArcSelector(program, coreArcs);
-    for (int first = 0; first < program.inputCount(); first += IntLaneSweep.WIDE_LENGTH) {
-      checkAborted.run();
-      selector.runPass(first);
-    }
-    return selector.selected;
+  public boolean hasNextPass() {
+    return firstInput < rounded.inputCount();
+  }
+
+  /** Returns the indexes of the entry arcs among the program's, after the last pass. */
+  public BitSet getSelectedArcs() {
+    return selected;
   }
 
   /** Returns a weight in the unit of its last word. */
@@ -99,7 +96,8 @@ public final class EntryArcSelector {
     return weight;
   }
 
-  private void runPass(int firstInput) {
+  /** Selects the arcs of the next inputs, as many as a wide row has lanes. */
+  public void runPass() {
     lanes.startFromInputs(rounded, firstInput);
     // Bellman-Ford in alternating directions. Any upper bounds are valid; smaller ones select less.
     for (int round = 0; round < CORE_ROUND_COUNT; round++) {
@@ -125,5 +123,6 @@ public final class EntryArcSelector {
         }
       }
     }
+    firstInput += IntLaneSweep.WIDE_LENGTH;
   }
 }

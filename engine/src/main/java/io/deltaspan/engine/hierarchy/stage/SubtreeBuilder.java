@@ -7,6 +7,7 @@ import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.PartSize;
 import io.deltaspan.engine.hierarchy.TopGraphStripes;
 import io.deltaspan.engine.hierarchy.build.BuiltPart;
+import io.deltaspan.engine.hierarchy.build.EntryCompiler;
 import io.deltaspan.engine.hierarchy.build.GroupMerger;
 import io.deltaspan.engine.hierarchy.build.PartBuilder;
 import io.deltaspan.engine.hierarchy.stage.BuildStage.Unit;
@@ -179,6 +180,9 @@ final class SubtreeBuilder {
   private void storePart(PartBuilder.Output output) {
     context.writePart(output.size().partIndex(), output.content());
     output.cacheWriter().accept(cache);
+    if (output.cellProgram() != null && !inputs.isDerived()) {
+      EntryCompiler.recordLoad(output.cellProgram(), inputs.layout(), node);
+    }
     sizes.put(output.size().partIndex(), output.size());
   }
 
