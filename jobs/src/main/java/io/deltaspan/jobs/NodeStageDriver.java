@@ -185,7 +185,7 @@ public final class NodeStageDriver implements StageDriver {
   }
 
   private StageContext createContext(StageAssignment assignment) {
-    return new StageContext(assignment, blobs, cache);
+    return new StageContext(assignment, blobs, cache, executor.getIdleExecutor());
   }
 
   private ArtifactWriter createWriter(StageAssignment assignment, int selfId) {

@@ -52,6 +52,9 @@ public final class IdleExecutor implements AutoCloseable {
     for (Work work = takeWork(); work != null; work = takeWork()) {
       try {
         runSteps(work);
+      } catch (DeltaspanException failure) {
+        // For example, its snapshot has been deleted.
+        LOG.info("idle work has ended early: {}", failure.getMessage());
       } catch (RuntimeException | OutOfMemoryError failure) {
         LOG.warn("idle work has failed, so later jobs may be slower", failure);
       }

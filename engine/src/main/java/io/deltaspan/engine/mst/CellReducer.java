@@ -69,7 +69,7 @@ final class CellReducer {
   }
 
   /** Otherwise the rounds would leave most edges, between hubs and ghosts. */
-  private static boolean hasMostlyFreeVertices(CellLayout layout) {
+  static boolean hasMostlyFreeVertices(CellLayout layout) {
     int fixedCount = layout.getLocalCount() - layout.firstHub();
     return fixedCount <= Math.max(NEGLIGIBLE_FIXED_COUNT, layout.firstHub() / 2);
   }

@@ -5,6 +5,7 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.engine.hierarchy.prune.PruningUpdater;
 import io.deltaspan.engine.hierarchy.stage.CellPreparer;
+import io.deltaspan.engine.mst.IdleReduction;
 import io.deltaspan.engine.mst.WarmUpForest;
 import io.deltaspan.engine.plan.CollectiveBatchRunner;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -39,6 +40,8 @@ final class PreparationProgram implements StageProgram {
     // First, so that its compilations end during the build and not during the next job.
     if (IndexStages.needsWarmUp(context, layout)) {
       WarmUpForest.runForests(worker, snapshot);
+      IdleReduction reduction = new IdleReduction(snapshot, worker.getExchange().getRank());
+      context.getIdleExecutor().submitWork(reduction.estimateStepBytes(), reduction);
     }
     if (context.getPlan().output() == StagePlan.Output.CHECKPOINT) {
       Checkpoint checkpoint =

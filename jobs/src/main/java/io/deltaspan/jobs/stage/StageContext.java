@@ -15,6 +15,7 @@ import io.deltaspan.query.artifact.ArtifactReader;
 import io.deltaspan.query.artifact.PartCache;
 import io.deltaspan.query.artifact.ReplicaLocator;
 import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.runtime.IdleExecutor;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.StorageNode;
@@ -33,8 +34,11 @@ public final class StageContext {
   private final Map<Integer, StorageNode> readableNodes;
   private final List<StorageNode> participants;
   private final ArtifactReader reader;
+  private final IdleExecutor idleExecutor;
 
-  public StageContext(StageAssignment assignment, BlobClient client, PartCache cache) {
+  public StageContext(
+      StageAssignment assignment, BlobClient client, PartCache cache, IdleExecutor idleExecutor) {
+    this.idleExecutor = idleExecutor;
     this.assignment = assignment;
     artifacts =
         assignment.artifacts().stream()
@@ -67,6 +71,10 @@ public final class StageContext {
                     .resolveBlob(part.partIndex());
               }
             });
+  }
+
+  public IdleExecutor getIdleExecutor() {
+    return idleExecutor;
   }
 
   /** Returns the artifacts that the stage reads, the snapshot's first. */
