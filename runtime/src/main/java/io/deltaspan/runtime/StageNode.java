@@ -75,6 +75,9 @@ public interface StageNode {
     return callNode(nodeId, request, timeout);
   }
 
+  /** Long work from {@link #submitWork} calls this; see {@link TaskExecutor#yieldThread}. */
+  default void yieldThread() {}
+
   /** Runs {@code function} on the node's executor, before the stage's waiting tasks. */
   <T> CompletableFuture<T> submitWork(long memoryBytes, Supplier<T> function);
 

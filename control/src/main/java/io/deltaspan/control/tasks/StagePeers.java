@@ -231,7 +231,8 @@ final class StagePeers implements StageNode {
     return new DeltaspanException(ErrorCode.UNAVAILABLE, "node " + nodeId + " was excluded");
   }
 
-  void yieldThread() {
+  @Override
+  public void yieldThread() {
     services.executor().yieldThread();
   }
 

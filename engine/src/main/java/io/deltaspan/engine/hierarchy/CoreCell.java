@@ -117,7 +117,7 @@ public record CoreCell(
     return sections.part().hasSection(GRAPH);
   }
 
-  static CoreCell readCore(IndexSections sections) {
+  public static CoreCell readCore(IndexSections sections) {
     return readCore(sections.part().openSection(GRAPH), sections.wordCount());
   }
 

@@ -13,6 +13,7 @@ import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.runtime.StageNode;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestTasks;
@@ -24,6 +25,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the stages of one index build in this JVM, and records which parts they touch. */
@@ -37,6 +39,9 @@ final class TestBuild {
 
   /** Overrides the planner's choice for an update, unless it is 0. */
   int openLevel;
+
+  /** Replaces the node of each task set, to observe it or to inject faults. */
+  UnaryOperator<StageNode> nodeDecorator = UnaryOperator.identity();
 
   private final TestSnapshot snapshot;
   private final SnapshotLayout layout;
@@ -135,7 +140,7 @@ final class TestBuild {
                 workerCount,
                 stages.size(),
                 output,
-                node -> new BuildTasks(node, stage, inputs, output)));
+                node -> planner.createTasks(nodeDecorator.apply(node), stage, inputs, output)));
     Set<Integer> written = output.listPartIds();
     writtenParts.addAll(written);
     for (int part = 0; part < stage.countParts(); part++) {

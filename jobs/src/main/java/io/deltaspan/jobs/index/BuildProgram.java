@@ -41,7 +41,7 @@ final class BuildProgram implements TaskStageProgram {
     warmUps.startWarmUp(layout, context.getReadableNodes().size());
     PartSource snapshot =
         context.getReader().openArtifact(context.getSnapshot().load().artifactId());
-    return new BuildTasks(
+    return parameters.planner().createTasks(
         node,
         parameters.stage(),
         new BuildInputs(

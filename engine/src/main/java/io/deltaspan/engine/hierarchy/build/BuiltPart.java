@@ -32,6 +32,14 @@ public record BuiltPart(CoreCell core, long[] boundary) {
         CoreCell.readCore(index, partIndex, wordCount), BoundaryAddresses.readSection(boundary));
   }
 
+  /** Decodes the whole of a part that {@link #beginPart} has begun. */
+  public static BuiltPart decode(byte[] content) {
+    IndexSections sections = IndexSections.open(content, "core");
+    return new BuiltPart(
+        CoreCell.readCore(sections),
+        BoundaryAddresses.readSection(sections.part().openSection(IndexSections.BOUNDARY)));
+  }
+
   public static PartSize readSize(PartSource index, int partIndex) {
     return PartSize.read(Part.readSection(index, partIndex, SIZE_SECTION).orElseThrow());
   }

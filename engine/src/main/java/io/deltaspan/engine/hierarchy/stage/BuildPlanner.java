@@ -8,6 +8,9 @@ import io.deltaspan.engine.hierarchy.prune.Pruning;
 import io.deltaspan.engine.hierarchy.stage.BuildStage.Unit;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.index.IndexCache;
+import io.deltaspan.runtime.StageNode;
+import io.deltaspan.runtime.TaskSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -19,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * Plans the task stages of an index build. Without a base, each level is planned from the sizes of
- * the one below, and is a stage. If the levels are known, a stage builds several as subtrees, and a
+ * the one below, and is a stage. If the levels are known, a full build has one stage above the
+ * cells (journal/group-dataflow.md). An update builds several levels per stage as subtrees, and a
  * local change has only one stage (journal/index-stages.md).
  *
  * @param nodeWorkerCount the least workers of any node
@@ -145,12 +149,36 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
     base.update
         .groupSizes()
         .forEach(size -> groupArcCounts.putIfAbsent(size.partIndex(), size.inputArcCount()));
-    return planKnownLevel(
+    BuildStage adopted =
         planned.withLevels(
             base.levels.stream().map(IndexLevel::groups).toList(),
             base.update.stripeCount(),
-            groupArcCounts),
-        1);
+            groupArcCounts);
+    return hasMemoryForDataflow(adopted) ? planLastStage(adopted, 1) : planKnownLevel(adopted, 1);
+  }
+
+  /** A node keeps the cores and parts of its groups until a {@link GroupDataflow} ends. */
+  private boolean hasMemoryForDataflow(BuildStage build) {
+    long nodeArcCount = 0;
+    for (int level = 1; level <= build.levels().size(); level++) {
+      List<Unit> groups = build.listUnits(level);
+      nodeArcCount +=
+          Math.ceilDiv(groups.size(), countNodes())
+              * groups.stream().mapToLong(build::getGroupArcCount).max().orElseThrow();
+    }
+    return BYTES_PER_SUBTREE_ARC * nodeArcCount / nodeWorkerCount <= memoryBudgetBytes / 2;
+  }
+
+  int countNodes() {
+    return Math.max(1, workerCount / nodeWorkerCount);
+  }
+
+  /** Returns the tasks of {@code stage}, which this planner has planned. */
+  public TaskSet createTasks(
+      StageNode node, BuildStage stage, BuildInputs inputs, IndexCache cache) {
+    return stage.isDataflow()
+        ? new GroupDataflow(node, stage, this, inputs, cache)
+        : new BuildTasks(node, stage, inputs, cache);
   }
 
   /** Returns the stage that begins at {@code level}, or at the next one that has changed. */
@@ -248,7 +276,7 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
     return build.withTasks(level, build.levels().size() + 1, true, countThreads(1));
   }
 
-  private int countThreads(int taskCount) {
+  int countThreads(int taskCount) {
     return Math.clamp(workerCount / taskCount, 1, Math.min(nodeWorkerCount, MAX_TASK_THREAD_COUNT));
   }
 }

@@ -105,6 +105,11 @@ public record BuildStage(
         threadCount);
   }
 
+  /** Returns whether the stage builds all levels above the cells as a {@link GroupDataflow}. */
+  boolean isDataflow() {
+    return isLast && !keepsLevels && firstLevel == 1 && getGroups(1).countGroups() > 1;
+  }
+
   /** Returns the parts of the stage's output, shared ones included. */
   public int countParts() {
     return keepsLevels || lastLevel > levels.size()

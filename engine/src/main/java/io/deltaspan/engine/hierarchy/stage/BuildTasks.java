@@ -129,6 +129,11 @@ public final class BuildTasks implements TaskSet {
 
   @Override
   public byte[] readTotals(int partIndex, byte[] content) {
+    return readSize(stage, partIndex, content);
+  }
+
+  /** Returns the encoded size of a part that the next stage or the job needs, or no bytes. */
+  static byte[] readSize(BuildStage stage, int partIndex, byte[] content) {
     ByteWriter output = new ByteWriter();
     if (stage.isLast() && partIndex == stage.cellCount()) {
       PartSize top = new IndexSummary(content).top.size;
@@ -145,6 +150,10 @@ public final class BuildTasks implements TaskSet {
 
   @Override
   public byte[] addTotals(List<byte[]> operands) {
+    return mergeSizes(operands);
+  }
+
+  static byte[] mergeSizes(List<byte[]> operands) {
     ByteWriter output = new ByteWriter();
     decodeSizes(operands).forEach(size -> size.write(output));
     return output.toByteArray();
