@@ -104,6 +104,12 @@ public interface Exchange {
    */
   default void recordWork(long work, long repeatedWork) {}
 
+  /**
+   * Starts to open the connections that a dense superstep needs, and returns at once. It precedes a
+   * long local phase, which then hides their setup. It is not collective.
+   */
+  default void openConnections() {}
+
   /** Throws if the computation was aborted. Long local phases call this now and then. */
   void checkAborted();
 

@@ -54,6 +54,10 @@ final class ParallelParser {
   }
 
   ParsedInput parseInput() {
+    // The rows of a large input will go to all workers.
+    if (plan.getChunks().size() >= exchange.getWorkerCount()) {
+      exchange.openConnections();
+    }
     Map<Chunk, byte[]> prefixes = new LinkedHashMap<>();
     ownChunks.forEach(chunk -> prefixes.put(chunk, NO_BYTES));
     do {

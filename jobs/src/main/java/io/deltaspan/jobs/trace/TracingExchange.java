@@ -164,6 +164,11 @@ public final class TracingExchange implements Exchange {
   }
 
   @Override
+  public void openConnections() {
+    delegate.openConnections();
+  }
+
+  @Override
   public void checkAborted() {
     delegate.checkAborted();
     pause.run();

@@ -19,6 +19,9 @@ public final class ExchangeGroup implements AutoCloseable {
     /** Does not block. Messages to one member arrive in order, or the group is aborted. */
     void sendMessage(int member, GroupMessage message);
 
+    /** Starts to connect to {@code member} unless that has happened. Does not block. */
+    default void openConnection(int member) {}
+
     /** Stops the delivery to this group. Messages already sent are still delivered. */
     void close();
   }
@@ -180,6 +183,16 @@ public final class ExchangeGroup implements AutoCloseable {
   /** Precedes each worker's arrival. */
   void finishSending() {
     frameRouter.finishSending();
+  }
+
+  /** Connects to the members through which this one sends or relays dense supersteps. */
+  void openConnections() {
+    for (int member = 0; member < topology.getMemberCount(); member++) {
+      if (member != topology.getLocalMember()
+          && (tuning.directWeight() == 0 || topology.findRelay(member) == member)) {
+        link.openConnection(member);
+      }
+    }
   }
 
   /** Makes the links to the barrier neighbors carry traffic, so that their failure is detected. */

@@ -47,6 +47,13 @@ final class NetworkLink implements ExchangeGroup.Link, OutboundConnection.User {
         .sendMessage(ExchangeRouter.encodeMessage(epoch, message));
   }
 
+  @Override
+  public void openConnection(int member) {
+    if (connections.get(member) == null) {
+      var _ = acquireConnection(member);
+    }
+  }
+
   private OutboundConnection acquireConnection(int member) {
     OutboundConnection acquired =
         network.acquireConnection(new Route(addresses.get(member), TrafficClass.EXCHANGE), this);

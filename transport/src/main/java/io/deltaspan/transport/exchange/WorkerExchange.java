@@ -295,6 +295,11 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
   }
 
   @Override
+  public void openConnections() {
+    group.openConnections();
+  }
+
+  @Override
   public void checkAborted() {
     group.checkAborted();
   }

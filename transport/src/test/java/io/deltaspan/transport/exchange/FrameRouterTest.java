@@ -40,4 +40,34 @@ class FrameRouterTest {
     }
     assertThat(nextHops.size()).isBetween(maxHopCount - 3, maxHopCount);
   }
+
+  @ParameterizedTest
+  @CsvSource({"40,7,39", "400,0,38", "400,217,38", "95,93,13"})
+  void opensTheConnectionsOfADenseSuperstepInAdvance(
+      int nodeCount, int localMember, int expectedCount) {
+    List<GroupMember> members =
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> new GroupMember("host" + index + ":1", 1))
+            .toList();
+    Set<Integer> openedMembers = new HashSet<>();
+    ExchangeGroup.Link link =
+        new ExchangeGroup.Link() {
+          @Override
+          public void sendMessage(int member, GroupMessage message) {
+            throw new AssertionError("sent a message to member " + member);
+          }
+
+          @Override
+          public void openConnection(int member) {
+            openedMembers.add(member);
+          }
+
+          @Override
+          public void close() {}
+        };
+    new ExchangeGroup(members, localMember, ExchangeTuning.forMembers(members, 1L << 30, 1), link)
+        .getExchange(0)
+        .openConnections();
+    assertThat(openedMembers).hasSize(expectedCount).doesNotContain(localMember);
+  }
 }
