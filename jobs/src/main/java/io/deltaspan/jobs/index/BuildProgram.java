@@ -41,16 +41,18 @@ final class BuildProgram implements TaskStageProgram {
     warmUps.startWarmUp(layout, context.getReadableNodes().size());
     PartSource snapshot =
         context.getReader().openArtifact(context.getSnapshot().load().artifactId());
-    return parameters.planner().createTasks(
-        node,
-        parameters.stage(),
-        new BuildInputs(
-            layout,
-            SnapshotReader.open(snapshot),
-            LoadDetail.decode(context.getSnapshot()).derivation() != null,
-            openInput(parameters.previousId()),
-            openInput(parameters.preparedId())),
-        context.getOutputCache());
+    return parameters
+        .planner()
+        .createTasks(
+            node,
+            parameters.stage(),
+            new BuildInputs(
+                layout,
+                SnapshotReader.open(snapshot),
+                LoadDetail.decode(context.getSnapshot()).derivation() != null,
+                openInput(parameters.previousId()),
+                openInput(parameters.preparedId())),
+            context.getOutputCache());
   }
 
   private @Nullable PartSource openInput(long artifactId) {

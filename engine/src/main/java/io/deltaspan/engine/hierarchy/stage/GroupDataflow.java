@@ -246,7 +246,8 @@ final class GroupDataflow implements TaskSet, ValueFetcher.Values {
     }
     forwardOutcome(
         fetchSizes(group.level() == 1 ? List.of() : listMembers(group))
-            .thenCombine(build.part, (below, own) -> BuildTasks.mergeSizes(List.of(below, own.size))),
+            .thenCombine(
+                build.part, (below, own) -> BuildTasks.mergeSizes(List.of(below, own.size))),
         sizes);
     return sizes;
   }
