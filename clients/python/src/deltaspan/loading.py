@@ -35,6 +35,7 @@ if TYPE_CHECKING:
 
 # A queued load loses its input whenever a holder fails, so it gets as many attempts as a step.
 _MAX_LOAD_ATTEMPTS = 100
+_MAX_SMALL_CHANGE_BYTES = 32 << 10
 
 _PLAIN_FIELDS = (
     "name",
@@ -295,14 +296,21 @@ class Load:
         job = self.session.submit_job("load", {**self.body, "files": files})
         return self.client.wait_for_job(job)
 
+    def _list_serving_addresses(self) -> list[str]:
+        """Return none for a small change, which any node takes sooner than it lists a cluster."""
+        size_bytes = sum(file.status.st_size for file in self._files)
+        if self.body.get("base") is not None and size_bytes <= _MAX_SMALL_CHANGE_BYTES:
+            return []
+        nodes = self.client.get_cluster_status().nodes
+        return [node.http_address for node in nodes if node.state == "up"]
+
     def _upload_and_run(self) -> Job:
         """Input whose copies are all lost is uploaded again."""
         files = self._files
         attempt = 0
         while True:
             attempt += 1
-            nodes = self.client.get_cluster_status().nodes
-            addresses = [node.http_address for node in nodes if node.state == "up"]
+            addresses = self._list_serving_addresses()
             try:
                 with upload_files(self.session, files, addresses) as entries:
                     require_unchanged_files(files, self._parts)

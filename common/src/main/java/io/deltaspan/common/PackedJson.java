@@ -18,8 +18,6 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
@@ -128,14 +126,7 @@ public final class PackedJson {
   }
 
   private static PackedJson deflate(byte[] json) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
-        OutputStream output = new DeflaterOutputStream(bytes, deflater, 8192)) {
-      output.write(json);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-    return new PackedJson(bytes.toByteArray());
+    return new PackedJson(Deflate.compressBytes(json));
   }
 
   /** Streams the text, so that a field that {@code type} ignores takes no memory. */

@@ -122,7 +122,10 @@ public interface ControlPlane {
   /** Returns the artifacts in the order of {@code artifactIds}. */
   List<ArtifactRecord> getArtifacts(List<Long> artifactIds);
 
-  /** Leases an artifact id for a chunk that the node {@code nodeId} receives. */
+  /**
+   * Leases an artifact id for a chunk whose first copy is on the node {@code nodeId}, unless loads
+   * leave that node out, or it is {@link Upload#ANY_NODE_ID}.
+   */
   Upload.Grant openUpload(int nodeId);
 
   /** Counts a written chunk as stored data. Fails with {@code BUSY} if it does not fit. */

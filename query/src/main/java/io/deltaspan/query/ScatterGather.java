@@ -5,7 +5,9 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.common.Json;
 import io.deltaspan.common.LoadBalancer;
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.transport.rpc.HedgedCaller;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -18,11 +20,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,6 +40,10 @@ import java.util.stream.Stream;
  *
  * <p>A call is late relative to the others of its {@link Read}, and only once half of those have
  * ended, so that work which is slow everywhere is not duplicated (journal/scatter-gather.md).
+ *
+ * <p>A short read of many nodes goes through the relays of a {@link RelayGrid}, since a new
+ * connection costs more than its call. The nodes behind a late relay are called directly
+ * (journal/read-relays.md).
  */
 public final class ScatterGather {
   /** The kinds of requests, by their duration and by how they choose a replica node. */
@@ -68,6 +78,11 @@ public final class ScatterGather {
       this.minHedgeDelay = minHedgeDelay;
       this.timeout = timeout;
     }
+
+    /** The others have many rounds, large responses or no waiting client. */
+    private boolean usesRelays() {
+      return this == LOOKUP || this == TABLE;
+    }
   }
 
   /** A request that runs on a replica node of {@code part}. */
@@ -75,25 +90,44 @@ public final class ScatterGather {
 
   /** A handler that all nodes have registered. */
   public record Service<Q, R>(
-      RpcMethod<Call<Q>, List<R>> method, Function<Q, CompletableFuture<R>> handler) {}
+      RpcMethod<Call<Q>, List<R>> method,
+      RpcMethod<RelayCall<Q>, List<R>> relayMethod,
+      Function<Q, CompletableFuture<R>> handler) {}
 
-  /** The requests for one node, with the random id by which the caller can cancel them. */
-  public record Call<Q>(long callId, List<Q> requests) {}
+  /**
+   * The requests for one node, with the random id by which the caller can cancel them.
+   *
+   * @param relayAddress the caller if it is a relay, and otherwise empty
+   */
+  public record Call<Q>(long callId, String relayAddress, List<Q> requests) {}
+
+  /** The requests for the nodes of one relay. */
+  public record RelayCall<Q>(Routes routes, List<Q> requests) {}
+
+  /** {@code addresses} has for each request of a {@link RelayCall} the nodes to try. */
+  public record Routes(long callId, Workload workload, List<List<String>> addresses) {}
+
+  /** A request with the addresses that it has not tried. */
+  private record Routed<Q>(Q content, List<String> addresses) {}
+
+  /** Is bound to {@link Call#relayAddress} while the handlers of a call start. */
+  private static final ScopedValue<String> RELAY_ADDRESS = ScopedValue.newInstance();
+
+  /** Lets the tests of a few processes use relays; see {@link #MAX_DIRECT_NODE_COUNT}. */
+  public static final String DIRECT_NODES_PROPERTY = "deltaspan.maxDirectNodeCount";
+
+  /** A read of more nodes uses relays, if its workload does. */
+  static final int MAX_DIRECT_NODE_COUNT = Integer.getInteger(DIRECT_NODES_PROPERTY, 48);
+
+  /** Multiplies the hedge delay of a relay, which first hedges its own calls. */
+  private static final int RELAY_DELAY_FACTOR = 2;
 
   private static final RpcMethod<Long, Boolean> CANCEL =
       RpcMethod.forJson("query.cancel", Long.class, Boolean.class);
 
-  /** A read with at most this many calls hedges them without waiting for half of them to end. */
-  private static final int MAX_SMALL_CALL_COUNT = 4;
-
-  /** Multiplies the hedge delay of a larger read until half of its calls have ended. */
-  private static final int EARLY_DELAY_FACTOR = 200;
-
-  /** The pseudo-address of a hedge: each request of the call goes to its own next replica node. */
-  private static final String OTHER_REPLICA_NODES = "";
-
   private final RpcEndpoint endpoint;
   private final Function<BlobId, List<String>> locator;
+  private final Supplier<List<NodeRecord>> nodes;
 
   /** A lookup has too few calls for a median of its own. */
   private final HedgedCaller lookupCaller;
@@ -101,7 +135,11 @@ public final class ScatterGather {
   private final Map<Long, CompletableFuture<?>> runningCalls = new ConcurrentHashMap<>();
 
   /** {@code locator} returns the addresses of a part's live replica nodes, in a stable order. */
-  public ScatterGather(RpcEndpoint endpoint, Function<BlobId, List<String>> locator) {
+  public ScatterGather(
+      RpcEndpoint endpoint,
+      Function<BlobId, List<String>> locator,
+      Supplier<List<NodeRecord>> nodes) {
+    this.nodes = nodes;
     this.endpoint = endpoint;
     this.locator = locator;
     lookupCaller = new HedgedCaller(endpoint, Workload.LOOKUP.minHedgeDelay);
@@ -131,21 +169,65 @@ public final class ScatterGather {
             call ->
                 new ByteWriter()
                     .putLong(call.callId())
+                    .putString(call.relayAddress())
                     .putByteArray(listCodec.encoder().apply(call.requests()))
                     .toByteArray(),
             content -> {
               ByteReader input = new ByteReader(content);
-              return new Call<>(input.getLong(), listCodec.decoder().apply(input.getByteArray()));
+              return new Call<>(
+                  input.getLong(),
+                  input.getString(),
+                  listCodec.decoder().apply(input.getByteArray()));
             });
+    RpcMethod.Codec<RelayCall<Q>> relayCodec =
+        new RpcMethod.Codec<>(
+            call ->
+                new ByteWriter()
+                    .putByteArray(Json.encode(call.routes()))
+                    .putByteArray(listCodec.encoder().apply(call.requests()))
+                    .toByteArray(),
+            content -> {
+              ByteReader input = new ByteReader(content);
+              return new RelayCall<>(
+                  Json.decode(input.getByteArray(), Routes.class),
+                  listCodec.decoder().apply(input.getByteArray()));
+            });
+    RpcMethod.Codec<List<R>> responsesCodec = createListCodec(responseCodec);
     Service<Q, R> service =
-        new Service<>(new RpcMethod<>(name, callCodec, createListCodec(responseCodec)), handler);
-    endpoint.register(service.method(), call -> serveCall(service, call));
+        new Service<>(
+            new RpcMethod<>(name, callCodec, responsesCodec),
+            new RpcMethod<>(name + ".relay", relayCodec, responsesCodec),
+            handler);
+    endpoint.register(
+        service.method(),
+        call ->
+            awaitResponses(
+                call.callId(), runLocally(service, call.relayAddress(), call.requests())));
+    endpoint.register(
+        service.relayMethod(),
+        call -> awaitResponses(call.routes().callId(), relayRequests(service, call)));
     return service;
   }
 
-  private <Q, R> List<R> serveCall(Service<Q, R> service, Call<Q> call) {
-    CompletableFuture<List<R>> responses = runLocally(service, call.requests());
-    runningCalls.put(call.callId(), responses);
+  /** Returns, while a handler starts, the relay that has passed on its request. */
+  public static Optional<String> findRelayAddress() {
+    return Optional.of(RELAY_ADDRESS.orElse("")).filter(address -> !address.isEmpty());
+  }
+
+  private <Q, R> CompletableFuture<List<R>> relayRequests(
+      Service<Q, R> service, RelayCall<Q> call) {
+    List<Routed<Q>> requests =
+        IntStream.range(0, call.requests().size())
+            .mapToObj(
+                index ->
+                    new Routed<>(call.requests().get(index), call.routes().addresses().get(index)))
+            .toList();
+    return new Read(call.routes().workload(), endpoint.getAddress())
+        .callFirstAddresses(service, requests);
+  }
+
+  private <R> List<R> awaitResponses(long callId, CompletableFuture<List<R>> responses) {
+    runningCalls.put(callId, responses);
     try {
       return Futures.awaitResult(responses);
     } catch (DeltaspanException failure) {
@@ -153,7 +235,7 @@ public final class ScatterGather {
           ? new DeltaspanException(ErrorCode.UNAVAILABLE, "the caller has cancelled the call")
           : failure;
     } finally {
-      runningCalls.remove(call.callId());
+      runningCalls.remove(callId);
     }
   }
 
@@ -176,9 +258,11 @@ public final class ScatterGather {
   }
 
   private static <Q, R> CompletableFuture<List<R>> runLocally(
-      Service<Q, R> service, List<Q> requests) {
+      Service<Q, R> service, String relayAddress, List<Q> requests) {
     try {
-      return Futures.collectResults(requests.stream().map(service.handler()).toList());
+      return Futures.collectResults(
+          ScopedValue.where(RELAY_ADDRESS, relayAddress)
+              .call(() -> requests.stream().map(service.handler()).toList()));
     } catch (RuntimeException failure) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -221,7 +305,7 @@ public final class ScatterGather {
   }
 
   public Read startRead(Workload workload) {
-    return new Read(workload);
+    return new Read(workload, "");
   }
 
   /** Returns the responses to {@code requests}, which are a whole read, in their order. */
@@ -233,20 +317,25 @@ public final class ScatterGather {
   /** Calls of similar durations. Thread-safe. */
   public final class Read {
     private final Workload workload;
-    private final HedgedCaller caller;
+    private final String relayAddress;
+    private final HedgedCalls nodeCalls;
+    private final HedgedCalls relayCalls;
     private final LoadBalancer balancer = new LoadBalancer();
-    private final AtomicInteger startedCount = new AtomicInteger();
-    private final AtomicInteger endedCount = new AtomicInteger();
 
-    /** A request with the addresses that it has not tried. */
-    private record Routed<Q>(Q content, List<String> addresses) {}
-
-    private Read(Workload workload) {
+    /** {@code relayAddress} is that of the {@link Call}s. */
+    private Read(Workload workload, String relayAddress) {
       this.workload = workload;
-      caller =
-          workload == Workload.LOOKUP
-              ? lookupCaller
-              : new HedgedCaller(endpoint, workload.minHedgeDelay);
+      this.relayAddress = relayAddress;
+      nodeCalls =
+          new HedgedCalls(
+              workload == Workload.LOOKUP
+                  ? lookupCaller
+                  : new HedgedCaller(endpoint, workload.minHedgeDelay),
+              workload == Workload.TABLE);
+      relayCalls =
+          new HedgedCalls(
+              new HedgedCaller(endpoint, workload.minHedgeDelay.multipliedBy(RELAY_DELAY_FACTOR)),
+              workload == Workload.TABLE);
     }
 
     /** Awaits {@link #scatterRequests}. An interrupt ends the calls. */
@@ -264,7 +353,11 @@ public final class ScatterGather {
             Stream.concat(replicaNodes.get(index).stream(), Stream.of(endpoint.getAddress()));
         routed.add(new Routed<>(requests.get(index).content(), addresses.distinct().toList()));
       }
-      CompletableFuture<List<R>> responses = callFirstAddresses(service, routed);
+      long nodeCount = routed.stream().map(each -> each.addresses().getFirst()).distinct().count();
+      CompletableFuture<List<R>> responses =
+          workload.usesRelays() && nodeCount > MAX_DIRECT_NODE_COUNT
+              ? callRelays(service, routed)
+              : callFirstAddresses(service, routed);
       if (workload == Workload.BULK) {
         var _ = responses.whenComplete((_, _) -> replicaNodes.forEach(balancer::finishCall));
       }
@@ -284,18 +377,70 @@ public final class ScatterGather {
       return balancer.startCall(localFirst.isEmpty() ? replicaNodes : localFirst);
     }
 
+    private <Q, R> CompletableFuture<List<R>> callRelays(
+        Service<Q, R> service, List<Routed<Q>> requests) {
+      RelayGrid grid = new RelayGrid(nodes.get(), getAddress(), ScatterGather.this::isAvoided);
+      return callGroups(
+          requests,
+          grid::findRelay,
+          relayCalls,
+          (relay, group) ->
+              relay.equals(getAddress())
+                  ? relayCalls.callHedged(relay, () -> callFirstAddresses(service, group), null)
+                  : relayCalls.callHedged(
+                      relay,
+                      () -> callRelay(service, relay, group),
+                      () -> startRead(workload).bypassRelay(service, relay, group)));
+    }
+
+    private <Q, R> CompletableFuture<List<R>> bypassRelay(
+        Service<Q, R> service, String relay, List<Routed<Q>> requests) {
+      return callFirstAddresses(
+          service,
+          requests.stream()
+              .map(
+                  each -> each.addresses().getFirst().equals(relay) ? dropFirstAddress(each) : each)
+              .toList());
+    }
+
     private <Q, R> CompletableFuture<List<R>> callFirstAddresses(
         Service<Q, R> service, List<Routed<Q>> requests) {
-      Map<String, List<Integer>> indexesOfAddress = new LinkedHashMap<>();
+      return callGroups(
+          requests,
+          address -> address,
+          nodeCalls,
+          (first, group) ->
+              nodeCalls.callHedged(
+                  first,
+                  () -> callNode(service, first, group.stream().map(Routed::content).toList()),
+                  group.stream().allMatch(request -> request.addresses().size() == 1)
+                      ? null
+                      : () ->
+                          callFirstAddresses(
+                              service, group.stream().map(this::dropFirstAddress).toList())));
+    }
+
+    /** Starts one call for the requests whose first addresses have the same {@code target}. */
+    private <Q, R> CompletableFuture<List<R>> callGroups(
+        List<Routed<Q>> requests,
+        UnaryOperator<String> target,
+        HedgedCalls hedgedCalls,
+        BiFunction<String, List<Routed<Q>>, CompletableFuture<List<R>>> starter) {
+      SequencedMap<String, List<Integer>> indexesOfAddress = new LinkedHashMap<>();
       for (int index = 0; index < requests.size(); index++) {
-        String address = requests.get(index).addresses().getFirst();
+        String address = target.apply(requests.get(index).addresses().getFirst());
         indexesOfAddress.computeIfAbsent(address, _ -> new ArrayList<>()).add(index);
       }
-      startedCount.addAndGet(indexesOfAddress.size());
-      List<CompletableFuture<List<R>>> calls =
-          indexesOfAddress.values().stream()
-              .map(indexes -> callHedged(service, indexes.stream().map(requests::get).toList()))
-              .toList();
+      // A local handler may block while it starts.
+      List<Integer> localIndexes = indexesOfAddress.get(getAddress());
+      if (localIndexes != null) {
+        indexesOfAddress.putLast(getAddress(), localIndexes);
+      }
+      hedgedCalls.recordStarts(indexesOfAddress.size());
+      List<CompletableFuture<List<R>>> calls = new ArrayList<>();
+      indexesOfAddress.forEach(
+          (address, indexes) ->
+              calls.add(starter.apply(address, indexes.stream().map(requests::get).toList())));
       int[] positions = new int[requests.size()];
       int position = 0;
       for (List<Integer> indexes : indexesOfAddress.values()) {
@@ -311,46 +456,6 @@ public final class ScatterGather {
           });
     }
 
-    /** All {@code requests} have the same first address. */
-    private <Q, R> CompletableFuture<List<R>> callHedged(
-        Service<Q, R> service, List<Routed<Q>> requests) {
-      String first = requests.getFirst().addresses().getFirst();
-      boolean hasOthers = requests.stream().anyMatch(request -> request.addresses().size() > 1);
-      CompletableFuture<Throwable> exhaustion = new CompletableFuture<>();
-      CompletableFuture<List<R>> responses =
-          caller.callInOrder(
-              (hasOthers ? List.of(first, OTHER_REPLICA_NODES) : List.of(first)).iterator(),
-              address ->
-                  divertExhaustion(
-                      address.equals(first)
-                          ? callNode(
-                              service, first, requests.stream().map(Routed::content).toList())
-                          : callFirstAddresses(
-                              service, requests.stream().map(this::dropFirstAddress).toList()),
-                      exhaustion),
-              this::adjustDelay);
-      var _ = exhaustion.thenAccept(responses::completeExceptionally);
-      var _ = responses.whenComplete((_, _) -> endedCount.incrementAndGet());
-      return responses;
-    }
-
-    /** Returns {@code call}, except that a lack of memory completes {@code exhaustion} instead. */
-    private <R> CompletableFuture<R> divertExhaustion(
-        CompletableFuture<R> call, CompletableFuture<Throwable> exhaustion) {
-      CompletableFuture<R> attempt = new CompletableFuture<>();
-      var _ =
-          call.handle(
-              (response, failure) ->
-                  failure == null
-                      ? attempt.complete(response)
-                      : DeltaspanException.from(failure).getCode()
-                              == ErrorCode.INSUFFICIENT_CAPACITY
-                          ? exhaustion.complete(failure)
-                          : attempt.completeExceptionally(failure));
-      var _ = attempt.whenComplete((_, _) -> call.cancel(false));
-      return attempt;
-    }
-
     private <Q> Routed<Q> dropFirstAddress(Routed<Q> request) {
       List<String> addresses = request.addresses();
       return addresses.size() == 1
@@ -360,12 +465,28 @@ public final class ScatterGather {
 
     private <Q, R> CompletableFuture<List<R>> callNode(
         Service<Q, R> service, String address, List<Q> requests) {
-      if (address.equals(endpoint.getAddress())) {
-        return runLocally(service, requests);
-      }
+      return address.equals(endpoint.getAddress())
+          ? runLocally(service, relayAddress, requests)
+          : sendCall(
+              address, service.method(), callId -> new Call<>(callId, relayAddress, requests));
+    }
+
+    private <Q, R> CompletableFuture<List<R>> callRelay(
+        Service<Q, R> service, String address, List<Routed<Q>> requests) {
+      return sendCall(
+          address,
+          service.relayMethod(),
+          callId ->
+              new RelayCall<>(
+                  new Routes(callId, workload, requests.stream().map(Routed::addresses).toList()),
+                  requests.stream().map(Routed::content).toList()));
+    }
+
+    private <C, R> CompletableFuture<R> sendCall(
+        String address, RpcMethod<C, R> method, LongFunction<C> callOfId) {
       long callId = ThreadLocalRandom.current().nextLong();
-      CompletableFuture<List<R>> responses =
-          endpoint.call(address, service.method(), new Call<>(callId, requests), workload.timeout);
+      CompletableFuture<R> responses =
+          endpoint.call(address, method, callOfId.apply(callId), workload.timeout);
       var _ =
           responses.whenComplete(
               (_, _) -> {
@@ -375,18 +496,6 @@ public final class ScatterGather {
                 }
               });
       return responses;
-    }
-
-    /**
-     * Returns the hedge delay. The calls of {@link Workload#TABLE} have similar durations and a
-     * waiting client, so theirs is 5/8 of {@code usualNanos}.
-     */
-    private long adjustDelay(long usualNanos) {
-      long delayNanos = workload == Workload.TABLE ? usualNanos * 5 / 8 : usualNanos;
-      int callCount = startedCount.get();
-      return callCount <= MAX_SMALL_CALL_COUNT || 2 * endedCount.get() >= callCount
-          ? delayNanos
-          : EARLY_DELAY_FACTOR * delayNanos;
     }
   }
 }

@@ -45,7 +45,8 @@ class ScatterGatherTest {
     for (int node = 0; node <= REPLICA_NODE_COUNT; node++) {
       String address = "node" + node;
       endpoints.add(network.openEndpoint(address));
-      executors.add(new ScatterGather(endpoints.getLast(), ScatterGatherTest::listReplicaNodes));
+      executors.add(
+          new ScatterGather(endpoints.getLast(), ScatterGatherTest::listReplicaNodes, List::of));
       services.add(
           executors
               .getLast()

@@ -278,7 +278,8 @@ public final class NodeServer implements AutoCloseable {
     ControlPlane control = node.getControlPlane();
     CatalogLocator locator = new CatalogLocator(control, node::getKnownNodes);
     ArtifactReader artifacts = new ArtifactReader(blobs, cache, locator);
-    ScatterGather replicaNodes = new ScatterGather(endpoint, locator::findLiveAddresses);
+    ScatterGather replicaNodes =
+        new ScatterGather(endpoint, locator::findLiveAddresses, locator::listNodes);
     ReadResources resources = closeOnShutdown(ReadResources.create(executor, config.memoryBytes()));
     VertexResolver resolver = new VertexResolver(replicaNodes, artifacts, resources);
     WideCellSurvey survey = new WideCellSurvey(replicaNodes, artifacts, resources);

@@ -62,6 +62,10 @@ final class NodeConnector {
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration CLUSTER_CHECK_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A write of at most this size does not block. */
+  private static final int SOCKET_BUFFER_BYTES = 32 << 10;
+
   private static final int TLS_PROBE_MILLIS = 2000;
   private static final int TLS_ALERT_RECORD_TYPE = 21;
   private static final String HEALTH_PATH = "/v1/health";
@@ -173,13 +177,15 @@ final class NodeConnector {
   }
 
   /**
-   * An upload needs a virtual thread, whose interruption closes the socket even during a blocked
-   * write. But once a virtual thread has waited for a socket, the JVM's exit waits 0.3 s for its
-   * poller threads. So any other call gets a platform thread, which its read timeout ends.
+   * A large upload needs a virtual thread, whose interruption closes the socket even during a
+   * blocked write. But once a virtual thread has waited for a socket, the JVM's exit waits 0.3 s
+   * for its poller threads. So any other call gets a platform thread, which its read timeout ends.
    */
   private static Thread.Builder selectThreadBuilder(HttpCall<?> call) {
     HttpCall.Body body = call.body();
-    return body == null || !body.streamed() ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
+    return body != null && body.streamed() && body.sizeBytes() > SOCKET_BUFFER_BYTES
+        ? Thread.ofVirtual()
+        : Thread.ofPlatform().daemon();
   }
 
   /** Returns whether the node responds. The request counts as active unless the node denies it. */

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One load of local or imported files. It keeps the copies of pipes until it is closed. */
 public final class SnapshotLoad implements AutoCloseable {
   private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final int MAX_SMALL_CHANGE_BYTES = 32 << 10;
 
   /** The files of a load, or those of one change of a derivation. */
   record InputPaths(@Nullable Change change, List<Path> paths) {}
@@ -242,7 +243,13 @@ public final class SnapshotLoad implements AutoCloseable {
     }
   }
 
+  /** Returns none for a small change, which any node takes sooner than it lists a large cluster. */
   private List<String> listServingAddresses() {
+    if (baseId != null
+        && openInputs().stream().mapToLong(InputSource::getSizeBytes).sum()
+            <= MAX_SMALL_CHANGE_BYTES) {
+      return List.of();
+    }
     return client.getClusterStatus().nodes().stream()
         .filter(node -> node.state().equals("up"))
         .map(ClusterStatus.Node::httpAddress)

@@ -203,7 +203,7 @@ public final class NodeAgent {
     if (!version.equals(knownNodesVersion)
         && (fetchFailedAtNanos == null || probedAtNanos - fetchFailedAtNanos > 0)) {
       try {
-        knownNodes = List.of(leader.callLeader(LeaderProtocol.LIST_NODES, true));
+        knownNodes = leader.callLeader(LeaderProtocol.LIST_NODES, true);
         knownNodesVersion = version;
       } catch (DeltaspanException failure) {
         if (knownNodes.isEmpty()) {

@@ -24,6 +24,7 @@ import io.deltaspan.control.model.Upload;
 import io.deltaspan.control.model.UserUsage;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
+import io.deltaspan.control.protocol.PlacementPayload;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import java.time.Duration;
@@ -253,8 +254,13 @@ public final class RemoteControlPlane implements ControlPlane {
 
   @Override
   public List<ArtifactRecord> getArtifacts(List<Long> artifactIds) {
-    return List.of(
-        leader.callLeader(LeaderProtocol.GET_ARTIFACTS, artifactIds.toArray(Long[]::new)));
+    PlacementPayload payload =
+        PlacementPayload.fetchPayload(
+            digests ->
+                leader.callLeader(
+                    LeaderProtocol.GET_ARTIFACTS,
+                    new LeaderProtocol.ArtifactQuery(artifactIds, digests)));
+    return payload.attachTables(List.of(Json.decode(payload.body(), ArtifactRecord[].class)));
   }
 
   @Override
@@ -275,7 +281,7 @@ public final class RemoteControlPlane implements ControlPlane {
 
   @Override
   public List<NodeRecord> listNodes() {
-    return List.of(leader.callLeader(LeaderProtocol.LIST_NODES, true));
+    return leader.callLeader(LeaderProtocol.LIST_NODES, true);
   }
 
   @Override

@@ -283,9 +283,9 @@ final class Leader implements AutoCloseable {
     return readCatalog(() -> jobReader.readJob(query.jobId(), query.withDetails()));
   }
 
-  NodeRecord[] listNodes() {
+  List<NodeRecord> listNodes() {
     awaitReady();
-    return membership.getNodeRecords().toArray(NodeRecord[]::new);
+    return membership.getNodeRecords();
   }
 
   ClusterView getClusterView(boolean confirmsNodes) {

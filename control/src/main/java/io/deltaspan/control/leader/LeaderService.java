@@ -2,6 +2,7 @@ package io.deltaspan.control.leader;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
 import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.consensus.ReplicatedState;
 import io.deltaspan.control.ControlPlane;
@@ -19,6 +20,7 @@ import io.deltaspan.control.model.UserUsage;
 import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.ClusterRequest;
 import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.control.protocol.PlacementPayload;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.control.scheduler.UsageCounter;
@@ -27,7 +29,7 @@ import io.deltaspan.control.term.TermClock;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
-import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -129,9 +131,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
             catalog
                 .listSnapshots(afterName, LeaderProtocol.SNAPSHOT_PAGE_SIZE)
                 .toArray(SnapshotRecord[]::new));
-    registerRead(
-        LeaderProtocol.GET_ARTIFACTS,
-        ids -> Arrays.stream(ids).map(catalog::getArtifact).toArray(ArtifactRecord[]::new));
+    registerRead(LeaderProtocol.GET_ARTIFACTS, this::encodeArtifacts);
     registerRead(
         LeaderProtocol.LIST_USAGE,
         _ -> UsageCounter.countUsage(catalog).values().toArray(UserUsage[]::new));
@@ -153,6 +153,14 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
                             ? new long[0][]
                             : catalog.listTombstones(fromId, LeaderProtocol.TOMBSTONE_PAGE_SIZE)));
     updateLeader();
+  }
+
+  private byte[] encodeArtifacts(LeaderProtocol.ArtifactQuery query) {
+    List<ArtifactRecord> artifacts = catalog.getArtifacts(query.artifactIds());
+    return new PlacementPayload(
+            Json.encode(PlacementPayload.detachTables(artifacts)),
+            PlacementPayload.collectTables(artifacts))
+        .encode(query.knownDigests());
   }
 
   /** The node that forms a cluster decides its fault tolerance, whichever node registers first. */

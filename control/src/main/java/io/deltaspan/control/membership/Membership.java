@@ -70,6 +70,11 @@ public final class Membership {
     /** Until when its return waits for a check of its link, which may be why it was down. */
     long probationEndNanos;
 
+    /** The count that its probes announce, and the collection period in which that was read. */
+    long tombstoneCount;
+
+    long collectionPeriod = -1;
+
     Peer(NodeEntry entry, FailureDetector detector) {
       this.entry = entry;
       this.detector = detector;
@@ -90,6 +95,9 @@ public final class Membership {
    * ticks.
    */
   private static final long TICK_SPACING_NANOS = 100_000;
+
+  /** A node that hears of a new tombstone lists them, so at most 50 nodes per second hear. */
+  private static final long COLLECTION_SPACING_NANOS = 20_000_000;
 
   /** A probe that takes longer, times the timeout scale, makes its node a suspect. */
   private static final Duration LATE_PROBE = Duration.ofMillis(150);
@@ -394,8 +402,7 @@ public final class Membership {
     List<String> voterAddresses = context.log().getVoterAddresses();
     long tombstoneCount = context.catalog().countTombstones();
     boolean isBuilding =
-        context.catalog().listUnfinishedJobs().stream()
-            .anyMatch(entry -> entry.job().request().kind().isBuild());
+        context.catalog().listUnfinishedJobs().stream().anyMatch(TimeoutScale::runsLargeBuild);
     CatalogVersion version = context.log().getLeaderVersion();
     String requestRefusal = forks.findRequestRefusal();
     List<Runnable> sends = new ArrayList<>();
@@ -419,7 +426,8 @@ public final class Membership {
       NodeProtocol.LeaderTimes times = context.clock().readTimes();
       for (Peer peer : peers.values()) {
         if (isProbeDue(peer)) {
-          sends.add(prepareProbe(peer, tombstoneCount, directory, times, version));
+          updateTombstoneCount(peer, tombstoneCount);
+          sends.add(prepareProbe(peer, directory, times, version));
         }
       }
     }
@@ -435,6 +443,17 @@ public final class Membership {
     return peer.probing
         ? clockNanos - peer.sentProbeNanos > context.timings().probeTimeout().toNanos() / 4
         : clockNanos >= peer.nextProbeNanos;
+  }
+
+  /**
+   * Each node gets a new count once per period, and the nodes' periods begin at different times.
+   */
+  private void updateTombstoneCount(Peer peer, long latestCount) {
+    long period = (clockNanos / COLLECTION_SPACING_NANOS + peer.entry.id()) / peers.size();
+    if (period != peer.collectionPeriod) {
+      peer.collectionPeriod = period;
+      peer.tombstoneCount = latestCount;
+    }
   }
 
   private void advanceClock() {
@@ -558,26 +577,24 @@ public final class Membership {
                 TimeoutScale.computeScale(members.values(), isBuilding),
                 TimeoutScale.computeDelayScale(delaysByMachine.values()),
                 TimeoutScale.computeStageAgeScale(stageAge)));
-    if (timeoutScale.approachTarget(targetScale, clockNanos)) {
-      // A probe interval of the previous scale could exceed the new timeout.
+    boolean startsBuild = isBuilding && targetScale > timeoutScale.getScale();
+    if (timeoutScale.approachTarget(targetScale, clockNanos) || startsBuild) {
+      // A probe interval of a higher scale could exceed the new timeout, and a build needs its
+      // scale at once.
       peers.values().forEach(peer -> peer.nextProbeNanos = 0);
     }
     context.endpoint().setTimeoutScale(timeoutScale.getScale());
   }
 
   private Runnable prepareProbe(
-      Peer peer,
-      long tombstoneCount,
-      Directory directory,
-      NodeProtocol.LeaderTimes times,
-      CatalogVersion version) {
+      Peer peer, Directory directory, NodeProtocol.LeaderTimes times, CatalogVersion version) {
     NodeProtocol.Probe probe =
         new NodeProtocol.Probe(
             context.catalog().getSettings().clusterId(),
             context.endpoint().getAddress(),
             peer.entry.registration().incarnation(),
             fences.getFence(),
-            tombstoneCount,
+            peer.tombstoneCount,
             directory,
             times,
             version.history().computeGenerationId(),

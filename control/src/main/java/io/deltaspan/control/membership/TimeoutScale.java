@@ -1,6 +1,8 @@
 package io.deltaspan.control.membership;
 
+import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.transport.ScalingRules;
 import java.time.Duration;
 import java.util.Collection;
@@ -13,8 +15,8 @@ import java.util.Map;
  * thread-safe.
  *
  * <p>Among hundreds of machines some link is always stalled for seconds, above all while a load
- * saturates every link. A false alarm then costs minutes of work, so a build waits longer than a
- * query, whose wave is short (journal/large-cluster-timeouts.md).
+ * saturates every link. A false alarm then costs minutes of work, so a large build waits longer
+ * than a query or a what-if, whose stages are short (journal/large-cluster-timeouts.md).
  */
 final class TimeoutScale {
   static final Duration DECREASE_INTERVAL = Duration.ofSeconds(1);
@@ -26,6 +28,9 @@ final class TimeoutScale {
 
   private static final Duration STAGE_AGE_PER_STEP = Duration.ofSeconds(20);
   private static final int MAX_STAGE_AGE_SCALE = 4;
+
+  /** A stage on the nodes of at most this many parts saturates no link, and is soon repeated. */
+  private static final int MAX_SMALL_PART_COUNT = 128;
 
   private int scale = 1;
   private long changedAtNanos;
@@ -46,6 +51,16 @@ final class TimeoutScale {
     scale = decreases ? scale - 1 : targetScale;
     changedAtNanos = nowNanos;
     return decreases;
+  }
+
+  /** Returns whether the job has an open stage of a build, other than that of a small change. */
+  static boolean runsLargeBuild(JobEntry entry) {
+    JobEntry.Stage stage = entry.stage();
+    if (stage == null || !entry.status().kind().isBuild()) {
+      return false;
+    }
+    StagePlan.Scope scope = stage.plan().scope();
+    return scope == null || scope.homeParts().length > MAX_SMALL_PART_COUNT;
   }
 
   /**

@@ -16,6 +16,9 @@ public record Upload(String chunkId, long artifactId, int sizeBytes, List<Intege
   /** A stored format: the artifact of an unfinished job outlives a restart. */
   public static final int PART_BYTES = 2 << 20;
 
+  /** Opens an upload whose copies may all be on other nodes than its receiver. */
+  public static final int ANY_NODE_ID = -1;
+
   /** A leased artifact id, and the nodes for its parts; none if the asking node may not upload. */
   public record Grant(
       long artifactId, List<StorageNode> replicaNodes, List<StorageNode> spareNodes) {}

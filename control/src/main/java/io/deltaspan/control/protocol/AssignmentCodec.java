@@ -1,5 +1,6 @@
 package io.deltaspan.control.protocol;
 
+import io.deltaspan.common.Futures;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
@@ -7,7 +8,6 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
-import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.time.Duration;
@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,20 +38,19 @@ public final class AssignmentCodec {
 
   record Stage(JobRecord job, StagePlan plan) {}
 
-  /** The artifacts have empty tables. */
+  /** The artifacts have empty tables, and the nodes are those of {@link NodeListCodec}. */
   record Inputs(
       @Nullable SnapshotRecord snapshot,
       @Nullable JobRecord inputJob,
       List<ArtifactRecord> artifacts,
       Map<Integer, int[]> movingGroups,
-      List<NodeRecord> participants,
+      byte[] participants,
       int[] writableIds,
-      List<StorageNode> readableNodes,
+      byte[] readableNodes,
       int replicaCount) {}
 
   private final SharedContent content;
-  private final LatestValues<List<PlacementTable>, byte[]> encodedTables = new LatestValues<>(3);
-  private final LatestValues<String, PlacementTable[]> decodedTables = new LatestValues<>(3);
+  private final LatestValues<String, PlacementPayload> decodedTables = new LatestValues<>(3);
 
   /** An input job may have a long specification. */
   private final LatestValues<String, Inputs> decodedInputs = new LatestValues<>(1);
@@ -88,26 +87,21 @@ public final class AssignmentCodec {
   /** Returns the request of each participant, in rank order. */
   public List<NodeProtocol.StageRequest> createRequests(
       NodeProtocol.Fence fence, StageAssignment assignment, long continuedId) {
-    Map<Long, PlacementTable> tables = new TreeMap<>();
-    assignment.artifacts().forEach(artifact -> tables.put(artifact.table().id(), artifact.table()));
     Inputs inputs =
         new Inputs(
             assignment.snapshot(),
             assignment.inputJob(),
-            assignment.artifacts().stream()
-                .map(each -> each.replaceTable(PlacementTable.createEmpty(each.table().id())))
-                .toList(),
+            PlacementPayload.detachTables(assignment.artifacts()),
             assignment.movingGroups(),
-            assignment.participants(),
+            NodeListCodec.encodeRecords(assignment.participants()),
             assignment.writableNodes().stream().mapToInt(StorageNode::id).toArray(),
-            assignment.readableNodes(),
+            NodeListCodec.encodeNodes(assignment.readableNodes()),
             assignment.replicaCount());
     List<String> addresses =
         assignment.participants().stream().map(record -> record.node().address()).toList();
-    // Tables are equal if they have the same arrays, which the catalog never copies.
-    List<PlacementTable> tableList = List.copyOf(tables.values());
     byte[] tableBytes =
-        encodedTables.getValue(tableList, () -> PackedJson.pack(tableList).getDeflated());
+        new PlacementPayload(new byte[0], PlacementPayload.collectTables(assignment.artifacts()))
+            .encode(List.of());
     Encoded encoded =
         new Encoded(
             assignment.artifactId(),
@@ -115,7 +109,8 @@ public final class AssignmentCodec {
                 PackedJson.pack(new Stage(assignment.job(), assignment.plan())).getDeflated(),
                 addresses.size()),
             content.publishContent(PackedJson.pack(inputs).getDeflated(), addresses.size()),
-            content.publishContent(tableBytes, addresses.size()));
+            // The few nodes of a small stage have mostly cached the tables, like all others.
+            content.publishContent(tableBytes, assignment.readableNodes().size()));
     return IntStream.range(0, addresses.size())
         .mapToObj(
             index ->
@@ -127,34 +122,45 @@ public final class AssignmentCodec {
   /** Blocks while it fetches what this node has not cached. */
   public StageAssignment decodeAssignment(NodeProtocol.StageRequest request) {
     Encoded encoded = request.assignment();
+    CompletableFuture<Stage> stageFetch =
+        startFetch(encoded.job(), () -> fetchPiece(encoded.job(), request, Stage.class));
+    CompletableFuture<PlacementPayload> tableFetch =
+        startFetch(
+            encoded.tables(),
+            () ->
+                decodedTables.getValue(
+                    encoded.tables().digest(),
+                    () ->
+                        PlacementPayload.decode(
+                            content.getContent(encoded.tables(), request.sourceAddresses()))));
     Inputs inputs =
         decodedInputs.getValue(
             encoded.inputs().digest(), () -> fetchPiece(encoded.inputs(), request, Inputs.class));
-    Map<Long, PlacementTable> tables = new HashMap<>();
-    for (PlacementTable table :
-        decodedTables.getValue(
-            encoded.tables().digest(),
-            () -> fetchPiece(encoded.tables(), request, PlacementTable[].class))) {
-      tables.put(table.id(), table);
-    }
+    List<NodeRecord> participants = NodeListCodec.decodeRecords(inputs.participants());
+    List<StorageNode> readableNodes = NodeListCodec.decodeNodes(inputs.readableNodes());
     Map<Integer, StorageNode> nodes = new HashMap<>();
-    inputs.readableNodes().forEach(node -> nodes.put(node.id(), node));
-    inputs.participants().forEach(record -> nodes.put(record.node().id(), record.node()));
-    Stage stage = fetchPiece(encoded.job(), request, Stage.class);
+    readableNodes.forEach(node -> nodes.put(node.id(), node));
+    participants.forEach(record -> nodes.put(record.node().id(), record.node()));
+    Stage stage = Futures.awaitResult(stageFetch);
     return new StageAssignment(
         encoded.artifactId(),
         stage.job(),
         stage.plan(),
         inputs.snapshot(),
         inputs.inputJob(),
-        inputs.artifacts().stream()
-            .map(each -> each.replaceTable(Objects.requireNonNull(tables.get(each.table().id()))))
-            .toList(),
+        Futures.awaitResult(tableFetch).attachTables(inputs.artifacts()),
         inputs.movingGroups(),
-        inputs.participants(),
+        participants,
         Arrays.stream(inputs.writableIds()).mapToObj(nodes::get).toList(),
-        inputs.readableNodes(),
+        readableNodes,
         inputs.replicaCount());
+  }
+
+  /** The pieces that are not inline share their round trips. */
+  private static <T> CompletableFuture<T> startFetch(
+      SharedContent.Reference piece, Supplier<T> fetch) {
+    return CompletableFuture.supplyAsync(
+        fetch, piece.content() == null ? Thread::startVirtualThread : Runnable::run);
   }
 
   private <T> T fetchPiece(

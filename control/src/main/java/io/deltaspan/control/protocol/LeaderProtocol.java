@@ -3,7 +3,6 @@ package io.deltaspan.control.protocol;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.control.catalog.Command;
-import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.JobDetails;
@@ -110,6 +109,9 @@ public final class LeaderProtocol {
       List<CatalogVersion> versions,
       @Nullable String leaderAddress) {}
 
+  /** {@code knownDigests} are those of {@link PlacementPayload#fetchPayload}. */
+  public record ArtifactQuery(List<Long> artifactIds, List<String> knownDigests) {}
+
   public record UploadSize(long artifactId, int sizeBytes) {}
 
   public static final int SNAPSHOT_PAGE_SIZE = 64;
@@ -169,8 +171,12 @@ public final class LeaderProtocol {
   public static final RpcMethod<String, SnapshotRecord[]> LIST_SNAPSHOTS =
       RpcMethod.forJson("control.list_snapshots", String.class, SnapshotRecord[].class);
 
-  public static final RpcMethod<Long[], ArtifactRecord[]> GET_ARTIFACTS =
-      RpcMethod.forJson("control.get_artifacts", Long[].class, ArtifactRecord[].class);
+  /** Returns a {@link PlacementPayload}, whose body is the JSON of the artifacts. */
+  public static final RpcMethod<ArtifactQuery, byte[]> GET_ARTIFACTS =
+      new RpcMethod<>(
+          "control.get_artifacts",
+          RpcMethod.Codec.forJson(ArtifactQuery.class),
+          RpcMethod.Codec.BYTES);
 
   /** The request is whether a node that has not answered lately is to be shown as down. */
   public static final RpcMethod<Boolean, ClusterView> GET_CLUSTER_VIEW =
@@ -187,8 +193,11 @@ public final class LeaderProtocol {
       RpcMethod.forJson("control.find_token", String.class, TokenRecord[].class);
 
   /** Returns the nodes as the leader sees them now; not linearizable. */
-  public static final RpcMethod<Boolean, NodeRecord[]> LIST_NODES =
-      RpcMethod.forJson("control.list_nodes", Boolean.class, NodeRecord[].class);
+  public static final RpcMethod<Boolean, List<NodeRecord>> LIST_NODES =
+      new RpcMethod<>(
+          "control.list_nodes",
+          RpcMethod.Codec.forJson(Boolean.class),
+          new RpcMethod.Codec<>(NodeListCodec::encodeRecords, NodeListCodec::decodeRecords));
 
   /** Any node may call this. */
   public static final RpcMethod<ForkReport, Boolean> REPORT_FORK =

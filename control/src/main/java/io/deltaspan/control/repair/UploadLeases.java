@@ -3,6 +3,7 @@ package io.deltaspan.control.repair;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.membership.Member;
@@ -58,9 +59,10 @@ public final class UploadLeases {
         .startLoop("leases", new Signal(), context.timings().probeInterval(), this::commitChanges);
   }
 
-  /** Places an upload on {@code nodeId} and other {@code workers}, if it is one of them. */
+  /** Places an upload on {@code workers}; see {@link ControlPlane#openUpload}. */
   public Upload.Grant openUpload(int nodeId, List<Member> workers) {
-    if (workers.stream().noneMatch(worker -> worker.getId() == nodeId)) {
+    if (workers.stream()
+        .noneMatch(worker -> nodeId == Upload.ANY_NODE_ID || worker.getId() == nodeId)) {
       return new Upload.Grant(0, List.of(), List.of());
     }
     long artifactId = takeId();

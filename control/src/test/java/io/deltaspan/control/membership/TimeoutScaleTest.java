@@ -2,14 +2,38 @@ package io.deltaspan.control.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.control.TestRequests;
+import io.deltaspan.control.catalog.JobEntry;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.StagePlan;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TimeoutScaleTest {
+  @Test
+  void countsOnlyTheLargeStagesOfBuildsAsBuilding() {
+    JobRequest load = TestRequests.createLoad("night", null);
+    StagePlan plan = StagePlan.createStep(List.of());
+    assertThat(runsLargeBuild(load, plan)).isTrue();
+    assertThat(runsLargeBuild(load, plan.withScope(StagePlan.Scope.forTasks(new int[9600]))))
+        .isTrue();
+    assertThat(runsLargeBuild(load, plan.withScope(StagePlan.Scope.forTasks(new int[20]))))
+        .isFalse();
+    assertThat(runsLargeBuild(load, null)).isFalse();
+  }
+
+  private static boolean runsLargeBuild(JobRequest request, @Nullable StagePlan plan) {
+    JobEntry.Stage stage = plan == null ? null : new JobEntry.Stage(1, plan);
+    return TimeoutScale.runsLargeBuild(
+        new JobEntry(JobStatus.createQueued(1, request, 0), null, null, 0, stage, 0, null, null));
+  }
+
   @Test
   void followsTheSchedulingDelayOfAMajorityOnly() {
     assertThat(TimeoutScale.computeDelayScale(List.of())).isEqualTo(1);

@@ -70,7 +70,8 @@ public final class UploadService {
 
   /**
    * Stores up to {@code maxCopyCount} copies of {@code content}, the first on this node. Throws
-   * UNAVAILABLE if loads leave this node out, and BUSY if the chunk would take the room for repair.
+   * BUSY if the chunk would take the room for repair. If loads leave this node out, it passes a
+   * small chunk on to others, and throws UNAVAILABLE for a larger one.
    */
   public UploadedChunk acceptUpload(InputStream content, int maxCopyCount, int nodeId) {
     return storeChunk(new ChunkEncoder(content), maxCopyCount, nodeId);
@@ -83,14 +84,21 @@ public final class UploadService {
   }
 
   private UploadedChunk storeChunk(ChunkEncoder content, int maxCopyCount, int nodeId) {
-    Upload.Grant grant = control.get().openUpload(nodeId);
+    Upload.Grant ownGrant = control.get().openUpload(nodeId);
+    byte[] head = ownGrant.replicaNodes().isEmpty() ? readHead(content) : null;
+    Upload.Grant grant =
+        head != null && head.length < SMALL_CHUNK_BYTES
+            ? control.get().openUpload(Upload.ANY_NODE_ID)
+            : ownGrant;
     if (grant.replicaNodes().isEmpty()) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,
           "node " + nodeId + " takes no part in loads now; upload to a node whose state is up");
     }
     try {
-      List<WrittenPart> parts = writeParts(content, grant, Math.max(1, maxCopyCount));
+      List<WrittenPart> parts =
+          writeParts(
+              head != null ? head : readHead(content), content, grant, Math.max(1, maxCopyCount));
       int storedBytes = parts.stream().mapToInt(WrittenPart::sizeBytes).sum();
       // The limit on leases bounds the chunks of one disk block to 200 MB.
       if (storedBytes > BlobSpace.BLOCK_BYTES) {
@@ -110,18 +118,28 @@ public final class UploadService {
       var _ =
           CompletableFuture.runAsync(
               () -> control.get().releaseUpload(grant.artifactId()), Thread::startVirtualThread);
-      throw failure instanceof RuntimeException unchecked
-          ? unchecked
-          : new DeltaspanException(
-              ErrorCode.UNAVAILABLE, "cannot receive an uploaded chunk: " + failure, failure);
+      throw failure instanceof RuntimeException unchecked ? unchecked : describeFailure(failure);
     }
   }
 
+  private static byte[] readHead(InputStream content) {
+    try {
+      return content.readNBytes(SMALL_CHUNK_BYTES);
+    } catch (IOException failure) {
+      throw describeFailure(failure);
+    }
+  }
+
+  private static DeltaspanException describeFailure(Exception failure) {
+    return new DeltaspanException(
+        ErrorCode.UNAVAILABLE, "cannot receive an uploaded chunk: " + failure, failure);
+  }
+
   /** Each part is replicated while the next one is received. */
-  private List<WrittenPart> writeParts(InputStream content, Upload.Grant grant, int maxCopyCount)
-      throws IOException {
+  private List<WrittenPart> writeParts(
+      byte[] head, InputStream content, Upload.Grant grant, int maxCopyCount) throws IOException {
     List<StorageNode> replicaNodes = grant.replicaNodes().stream().limit(maxCopyCount).toList();
-    byte[] head = content.readNBytes(SMALL_CHUNK_BYTES);
+
     if (head.length < SMALL_CHUNK_BYTES) {
       return List.of(Futures.awaitResult(writePart(grant, replicaNodes, 0, head)));
     }

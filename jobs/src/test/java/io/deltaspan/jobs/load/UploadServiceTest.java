@@ -58,6 +58,7 @@ class UploadServiceTest {
   private List<Integer> replicaNodeIds = List.of(0, 2, 3);
   private List<StorageNode> spareNodes = List.of();
   private boolean hasHeadroom = true;
+  private boolean isExcluded;
 
   @BeforeEach
   void startServices() {
@@ -80,6 +81,9 @@ class UploadServiceTest {
   private @Nullable Object answerCall(String methodName, Object argument) {
     switch (methodName) {
       case "openUpload" -> {
+        if (isExcluded && !argument.equals(Upload.ANY_NODE_ID)) {
+          return new Upload.Grant(0, List.of(), List.of());
+        }
         return new Upload.Grant(
             ARTIFACT_ID, replicaNodeIds.stream().map(nodes::get).toList(), spareNodes);
       }
@@ -131,6 +135,17 @@ class UploadServiceTest {
     assertThat(directory.resolve("3").toFile().list()).hasSize(Upload.countParts(sizeBytes));
     assertThat(readFrom(chunk, sizeBytes / 3, 3))
         .isEqualTo(Arrays.copyOfRange(content, sizeBytes / 3, sizeBytes));
+  }
+
+  @Test
+  void passesOnOnlyASmallChunkWhileLoadsLeaveTheNodeOut() {
+    isExcluded = true;
+    replicaNodeIds = List.of(1, 2, 3);
+    assertFailsWith(ErrorCode.UNAVAILABLE, () -> uploadContent(Integer.MAX_VALUE));
+    content = Arrays.copyOf(content, 32 << 10);
+    UploadedChunk chunk = uploadContent(Integer.MAX_VALUE);
+    assertThat(chunk.nodeIds()).isEqualTo(replicaNodeIds);
+    assertThat(readFrom(chunk, 0, 3)).isEqualTo(content);
   }
 
   /** Rows of numbers, other text and random bytes take their own kinds of blocks. */

@@ -15,10 +15,8 @@ import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,14 +30,6 @@ import java.util.stream.Collectors;
  * a failed read, so that a read waits for the leader only if this node has never seen its artifact.
  */
 public final class CatalogLocator implements ReplicaLocator {
-  /**
-   * What one node passes to another, which spares the leader a request from each.
-   *
-   * @param artifacts with empty tables, since most share one of {@code tables}
-   */
-  public record Placements(
-      List<ArtifactRecord> artifacts, List<PlacementTable> tables, List<NodeRecord> nodes) {}
-
   private static final String NODES_KEY = "nodes";
 
   /** A failed read waits this long for the leader, and may be repeated on several nodes. */
@@ -156,7 +146,13 @@ public final class CatalogLocator implements ReplicaLocator {
         .toList();
   }
 
-  public Placements exportPlacements(List<Long> artifactIds) {
+  /** Returns the nodes as this one last saw them. */
+  public List<NodeRecord> listNodes() {
+    return List.copyOf(nodes.get(NODES_KEY).values());
+  }
+
+  /** Returns the cached records, and fetches the missing ones with one call. */
+  public List<ArtifactRecord> getArtifacts(List<Long> artifactIds) {
     List<Long> missingIds =
         artifactIds.stream().filter(id -> artifacts.getIfPresent(id) == null).toList();
     if (missingIds.size() > 1) {
@@ -164,32 +160,18 @@ public final class CatalogLocator implements ReplicaLocator {
         artifacts.asMap().putIfAbsent(artifact.artifactId(), shareTable(artifact));
       }
     }
-    Map<Long, PlacementTable> tableOfId = new HashMap<>();
-    List<ArtifactRecord> records = new ArrayList<>();
-    for (long artifactId : artifactIds) {
-      ArtifactRecord artifact = getArtifact(artifactId);
-      tableOfId.merge(
-          artifact.table().id(),
-          artifact.table(),
-          (left, right) -> left.countParts() > right.countParts() ? left : right);
-      records.add(artifact.replaceTable(PlacementTable.createEmpty(artifact.table().id())));
-    }
-    return new Placements(
-        records, List.copyOf(tableOfId.values()), List.copyOf(nodes.get(NODES_KEY).values()));
+    return artifactIds.stream().map(this::getArtifact).toList();
   }
 
-  /** Caches those of {@code placements} that this node lacks. */
-  public void importPlacements(Placements placements) {
-    nodes.asMap().putIfAbsent(NODES_KEY, indexNodes(placements.nodes()));
-    for (PlacementTable table : placements.tables()) {
-      for (ArtifactRecord artifact : placements.artifacts()) {
-        if (artifact.table().id() == table.id()) {
-          artifacts
-              .asMap()
-              .putIfAbsent(artifact.artifactId(), shareTable(artifact.replaceTable(table)));
-        }
-      }
-    }
+  /**
+   * Caches those of another node's {@code records} and nodes that this one lacks, which spares the
+   * leader a request from each node.
+   */
+  public void importPlacements(
+      List<ArtifactRecord> records, Supplier<List<NodeRecord>> nodeRecords) {
+    nodes.asMap().computeIfAbsent(NODES_KEY, _ -> indexNodes(nodeRecords.get()));
+    records.forEach(
+        artifact -> artifacts.asMap().putIfAbsent(artifact.artifactId(), shareTable(artifact)));
   }
 
   private static Map<Integer, NodeRecord> indexNodes(List<NodeRecord> records) {

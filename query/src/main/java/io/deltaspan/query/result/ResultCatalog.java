@@ -5,22 +5,26 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
-import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.common.SingleFlight;
 import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.protocol.NodeListCodec;
+import io.deltaspan.control.protocol.PlacementPayload;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.query.ScatterGather;
 import io.deltaspan.query.artifact.ArtifactReader;
 import io.deltaspan.query.artifact.CatalogLocator;
 import io.deltaspan.query.legacy.WideCellSurvey;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.transport.rpc.HedgedCaller;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
@@ -29,6 +33,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
@@ -41,7 +46,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Opens the results of complete jobs. The node that gets a request asks the leader; the replica
- * nodes that it calls ask that node, since hundreds of them would queue at the leader.
+ * nodes that it calls ask that node or its relays, since hundreds of them would queue at the
+ * leader.
  */
 public final class ResultCatalog {
   /**
@@ -109,13 +115,20 @@ public final class ResultCatalog {
   public record Reference(
       String jobId, long version, String address, long memoryBytes, boolean hasLargeDetails) {}
 
+  /** The body of a {@link PlacementPayload}; {@code nodes} are those of {@link NodeListCodec}. */
   private record Description(
-      JobRecord job, SnapshotRecord snapshot, CatalogLocator.Placements placements) {}
+      JobRecord job, SnapshotRecord snapshot, List<ArtifactRecord> artifacts, byte[] nodes) {}
 
-  private static final RpcMethod<String, byte[]> DESCRIBE =
+  /** {@code knownDigests} are those of {@link PlacementPayload#fetchPayload}. */
+  private record DescriptionQuery(Reference reference, List<String> knownDigests) {}
+
+  private static final RpcMethod<DescriptionQuery, byte[]> DESCRIBE =
       new RpcMethod<>(
-          "query.describe", RpcMethod.Codec.forJson(String.class), RpcMethod.Codec.BYTES);
+          "query.describe", RpcMethod.Codec.forJson(DescriptionQuery.class), RpcMethod.Codec.BYTES);
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** How long a relay may take for a description, before the reading node is asked too. */
+  private static final Duration MIN_RELAY_DELAY = Duration.ofMillis(300);
 
   /**
    * A job with larger details is not sent as a {@link Description}, since the sender and the
@@ -136,9 +149,12 @@ public final class ResultCatalog {
   private final Semaphore decoders = new Semaphore(4, true);
 
   private final DecodedJobCache cache;
-  private final SingleFlight<String, byte[]> encodings = new SingleFlight<>();
-  private final Cache<String, byte[]> descriptions =
-      Caffeine.newBuilder().maximumSize(4).expireAfterWrite(Duration.ofSeconds(10)).build();
+  private final HedgedCaller relayCaller;
+  private final SingleFlight<Reference, PlacementPayload> descriptionLoads = new SingleFlight<>();
+
+  /** Those that this node has sent, as a reading node or as a relay. */
+  private final Cache<Reference, PlacementPayload> descriptions =
+      Caffeine.newBuilder().maximumSize(8).expireAfterWrite(Duration.ofSeconds(10)).build();
 
   public ResultCatalog(
       ControlPlane control,
@@ -156,9 +172,9 @@ public final class ResultCatalog {
     this.locator = locator;
     this.artifacts = artifacts;
     this.resolver = resolver;
+    relayCaller = new HedgedCaller(endpoint, MIN_RELAY_DELAY);
     endpoint.register(
-        DESCRIBE,
-        jobId -> encodings.getOrLoad(descriptions.asMap(), jobId, () -> encodeDescription(jobId)));
+        DESCRIBE, query -> getDescription(query.reference()).encode(query.knownDigests()));
   }
 
   /** Returns the cache in which a caller pins a job for as long as it uses the job's result. */
@@ -212,8 +228,7 @@ public final class ResultCatalog {
   private void dropOtherResult(String jobId, long version) {
     Result cached = findResult(jobId);
     if (cached != null && getVersion(cached) != version) {
-      cache.invalidateValue(createKey(jobId));
-      descriptions.invalidate(jobId);
+      dropResult(jobId);
     }
   }
 
@@ -223,10 +238,14 @@ public final class ResultCatalog {
       if (result.job().steps().stream()
           .mapToLong(CommittedStage::artifactId)
           .anyMatch(isCollected)) {
-        cache.invalidateValue(createKey(result.job().jobId()));
-        descriptions.invalidate(result.job().jobId());
+        dropResult(result.job().jobId());
       }
     }
+  }
+
+  private void dropResult(String jobId) {
+    cache.invalidateValue(createKey(jobId));
+    descriptions.asMap().keySet().removeIf(reference -> reference.jobId().equals(jobId));
   }
 
   private static long getVersion(Result result) {
@@ -298,27 +317,56 @@ public final class ResultCatalog {
           if (reference.hasLargeDetails()) {
             return fetchResult(reference.jobId(), reserveBytes);
           }
-          byte[] content =
-              Futures.awaitResult(
-                  endpoint.call(
-                      reference.address(), DESCRIBE, reference.jobId(), DESCRIBE_TIMEOUT));
+          PlacementPayload payload = fetchDescription(reference, ScatterGather.findRelayAddress());
           Description description =
-              Json.decode(content, PackedJson.class).unpack(Description.class);
-          locator.importPlacements(description.placements());
+              PackedJson.wrapDeflated(payload.body()).unpack(Description.class);
+          locator.importPlacements(
+              payload.attachTables(description.artifacts()),
+              () -> NodeListCodec.decodeRecords(description.nodes()));
           return createResult(description.job(), description.snapshot());
         });
   }
 
-  private byte[] encodeDescription(String jobId) {
+  /** Asks the relay of the current call first, so that the reading node answers few others. */
+  private PlacementPayload fetchDescription(Reference reference, Optional<String> relayAddress) {
+    if (relayAddress.equals(Optional.of(endpoint.getAddress()))) {
+      return getDescription(reference);
+    }
+    List<String> addresses =
+        Stream.concat(relayAddress.stream(), Stream.of(reference.address())).distinct().toList();
+    return PlacementPayload.fetchPayload(
+        digests ->
+            Futures.awaitResult(
+                relayCaller.callAny(
+                    addresses,
+                    DESCRIBE,
+                    new DescriptionQuery(reference, digests),
+                    DESCRIBE_TIMEOUT)));
+  }
+
+  private PlacementPayload getDescription(Reference reference) {
+    return descriptionLoads.getOrLoad(
+        descriptions.asMap(),
+        reference,
+        () ->
+            reference.address().equals(endpoint.getAddress())
+                ? describeResult(reference.jobId())
+                : fetchDescription(reference, Optional.empty()));
+  }
+
+  private PlacementPayload describeResult(String jobId) {
     // Bypasses the cache's shared load, which may itself be waiting for the calling node.
     Result result =
         Objects.requireNonNullElseGet(findResult(jobId), () -> fetchResult(jobId, _ -> {}));
-    return Json.encode(
-        PackedJson.pack(
-            new Description(
-                result.job(),
-                result.snapshot(),
-                locator.exportPlacements(result.listArtifactIds()))));
+    List<ArtifactRecord> records = locator.getArtifacts(result.listArtifactIds());
+    Description description =
+        new Description(
+            result.job(),
+            result.snapshot(),
+            PlacementPayload.detachTables(records),
+            NodeListCodec.encodeRecords(locator.listNodes()));
+    return new PlacementPayload(
+        PackedJson.pack(description).getDeflated(), PlacementPayload.collectTables(records));
   }
 
   private Result fetchResult(String jobId, LongConsumer reserveBytes) {
@@ -329,7 +377,8 @@ public final class ResultCatalog {
       reserveBytes.accept(DecodedJobCache.estimateBytes(job));
       Result result = createResult(job, control.getSnapshot(job.request().snapshotName()));
       // Caches the placements, so that later reads call the leader only in checkJob.
-      var _ = locator.exportPlacements(result.listArtifactIds());
+      var _ = locator.getArtifacts(result.listArtifactIds());
+      var _ = locator.listNodes();
       return result;
     } finally {
       decoders.release();

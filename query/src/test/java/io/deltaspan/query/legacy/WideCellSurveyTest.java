@@ -59,7 +59,7 @@ class WideCellSurveyTest {
   private WideCellSurvey startNode(String address, BlobStore store, ReadResources resources) {
     RpcEndpoint endpoint = network.openEndpoint(address);
     return new WideCellSurvey(
-        new ScatterGather(endpoint, id -> List.of("node" + id.partIndex() % 2)),
+        new ScatterGather(endpoint, id -> List.of("node" + id.partIndex() % 2), List::of),
         new ArtifactReader(
             new BlobClient(endpoint, store), new PartCache(1 << 20), (_, _) -> List.of()),
         resources);

@@ -41,7 +41,7 @@ class LookupCacheTest {
     var endpoint = network.openEndpoint(address);
     endpoint.setTimeoutScale(1000);
     return new LookupCache(
-        new ScatterGather(endpoint, _ -> List.of("home")),
+        new ScatterGather(endpoint, _ -> List.of("home"), List::of),
         new ArtifactReader(null, parts, locator));
   }
 
