@@ -29,19 +29,30 @@ public final class ResponseDelays {
   /** The latest peers may have failed, so at least this many, or a quarter, are ignored. */
   private static final int MIN_IGNORED_COUNT = 2;
 
+  /** A machine that its host or its garbage collector pauses keeps pausing for minutes. */
+  private static final long PAUSE_HALF_LIFE_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private static final long MAX_PAUSE_ALLOWANCE_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** A maximum that decays. */
-  private record Peak(double delayNanos, long timeNanos) {
+  private record Peak(double delayNanos, long timeNanos, long halfLifeNanos) {
+    Peak(double delayNanos, long timeNanos) {
+      this(delayNanos, timeNanos, HALF_LIFE_NANOS);
+    }
+
     double computeDelay(long nowNanos) {
-      return delayNanos * Math.pow(0.5, (double) (nowNanos - timeNanos) / HALF_LIFE_NANOS);
+      return delayNanos * Math.pow(0.5, (double) (nowNanos - timeNanos) / halfLifeNanos);
     }
 
     Peak merge(Peak later) {
-      return new Peak(Math.max(later.delayNanos, computeDelay(later.timeNanos)), later.timeNanos);
+      double maxDelayNanos = Math.max(later.delayNanos, computeDelay(later.timeNanos));
+      return new Peak(maxDelayNanos, later.timeNanos, halfLifeNanos);
     }
   }
 
   private final LongSupplier nanoClock;
   private final Map<Integer, Peak> peaksByPeer = new HashMap<>();
+  private final Map<Integer, Peak> pausesByPeer = new HashMap<>();
   private Peak localPeak = new Peak(0, 0);
   private boolean isUsed;
   private long allowanceNanos;
@@ -58,6 +69,23 @@ public final class ResponseDelays {
   /** Records the time of a call that a peer answers at once, or for which it has been pending. */
   public synchronized void recordPeerDelay(int peerId, long delayNanos) {
     peaksByPeer.merge(peerId, new Peak(delayNanos, readClock()), Peak::merge);
+  }
+
+  /** Records the time of a call that the peer has answered, which shows that it was only paused. */
+  public synchronized void recordAnswerDelay(int peerId, long delayNanos) {
+    double pauseNanos = Math.min(MAX_PAUSE_ALLOWANCE_NANOS, delayNanos);
+    pausesByPeer.merge(
+        peerId, new Peak(pauseNanos, readClock(), PAUSE_HALF_LIFE_NANOS), Peak::merge);
+  }
+
+  /**
+   * Returns the time to add to the timeout of one peer for its own pauses. Only answers raise it,
+   * so a peer that has failed does not. A peer that {@code isSlow} gets the limit.
+   */
+  public synchronized long getPauseAllowanceNanos(int peerId, boolean isSlow) {
+    Peak pause = pausesByPeer.get(peerId);
+    long pauseNanos = pause == null ? 0 : (long) (DELAY_FACTOR * pause.computeDelay(readClock()));
+    return isSlow ? MAX_PAUSE_ALLOWANCE_NANOS : Math.min(MAX_PAUSE_ALLOWANCE_NANOS, pauseNanos);
   }
 
   /** Records how late a timer of this node has run. */

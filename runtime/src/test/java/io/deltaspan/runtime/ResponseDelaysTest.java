@@ -39,6 +39,25 @@ class ResponseDelaysTest {
     assertThat(Duration.ofNanos(delays.getAllowanceNanos(2))).hasSeconds(6);
   }
 
+  private long getPauseAllowanceMillis(int peerId) {
+    return Duration.ofNanos(delays.getPauseAllowanceNanos(peerId, false)).toMillis();
+  }
+
+  @Test
+  void allowsOnlyForThePausesAfterWhichAPeerHasAnswered() {
+    recordDelays(5000, 5000);
+    delays.recordAnswerDelay(1, Duration.ofMillis(150).toNanos());
+    delays.recordAnswerDelay(1, Duration.ofMillis(2).toNanos());
+    delays.recordAnswerDelay(2, Duration.ofMinutes(1).toNanos());
+    assertThat(getPauseAllowanceMillis(0)).isZero();
+    assertThat(getPauseAllowanceMillis(1)).isEqualTo(600);
+    assertThat(getPauseAllowanceMillis(2)).isEqualTo(1000);
+    nowNanos += Duration.ofSeconds(90).toNanos();
+    assertThat(getPauseAllowanceMillis(1)).isEqualTo(75);
+    assertThat(getPauseAllowanceMillis(2)).isEqualTo(500);
+    assertThat(Duration.ofNanos(delays.getPauseAllowanceNanos(0, true))).hasSeconds(1);
+  }
+
   @Test
   void decaysAfterAColdStartAndAfterALocalDelay() {
     assertThat(getAllowanceMillis()).isEqualTo(800);

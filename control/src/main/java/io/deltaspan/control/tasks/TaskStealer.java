@@ -197,10 +197,12 @@ final class TaskStealer {
     nowNanos += Math.min(systemNanos - advancedAtNanos, scaleDuration(QUERY_INTERVAL));
     delays.recordLocalDelay(systemNanos - advancedAtNanos - scaleDuration(QUERY_INTERVAL) / 2);
     advancedAtNanos = systemNanos;
-    long timeoutNanos = scaleTimeout(answeredIds.isEmpty() ? INITIAL_TIMEOUT : TIMEOUT);
+    long commonTimeoutNanos = scaleTimeout(answeredIds.isEmpty() ? INITIAL_TIMEOUT : TIMEOUT);
     sentNanosById.forEach(
         (peerId, sentNanos) -> {
           delays.recordPeerDelay(peerId, nowNanos - sentNanos);
+          long timeoutNanos =
+              commonTimeoutNanos + delays.getPauseAllowanceNanos(peerId, layout.isSlow(peerId));
           if (nowNanos - sentNanos > timeoutNanos) {
             suspectNode(peerId, "it has not answered for " + timeoutNanos / 1_000_000 + " ms");
           }
@@ -264,11 +266,12 @@ final class TaskStealer {
   }
 
   private void handleAnswer(int peerId, int[] tasks, Answer answer, @Nullable Throwable failure) {
-    sentNanosById.remove(peerId);
+    long sentNanos = Objects.requireNonNull(sentNanosById.remove(peerId));
     if (failure != null) {
       suspectNode(peerId, DeltaspanException.from(failure).getMessage());
       return;
     }
+    delays.recordAnswerDelay(peerId, nowNanos - sentNanos);
     offeredId = offeredId == peerId ? 0 : offeredId;
     if (answer.state() != State.RUNNING) {
       checkStart(peerId, answer.state());
