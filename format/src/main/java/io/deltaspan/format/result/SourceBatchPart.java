@@ -89,6 +89,24 @@ public final class SourceBatchPart {
         length == 0 ? new byte[0] : batchParts.readRange(partIndex, start, length));
   }
 
+  /** Returns what precedes the first column in the whole {@code content} of a part. */
+  public static byte[] readPreamble(byte[] content) {
+    return Arrays.copyOfRange(
+        content, getColumnsPosition(readSourceCount(content)), readOffset(content, 0));
+  }
+
+  /** Returns whether two whole parts have the same column and minimum for one source. */
+  public static boolean hasEqualColumns(byte[] left, byte[] right, int sourceIndex) {
+    return readMinimum(left, sourceIndex) == readMinimum(right, sourceIndex)
+        && Arrays.equals(
+            left,
+            readOffset(left, sourceIndex),
+            readOffset(left, sourceIndex + 1),
+            right,
+            readOffset(right, sourceIndex),
+            readOffset(right, sourceIndex + 1));
+  }
+
   /** Returns an upper bound on the bytes that a column of {@code count} distances adds. */
   public static long getMaxColumnBytes(int count) {
     return 72 + 8L * count + count / 16;
@@ -220,6 +238,24 @@ public final class SourceBatchPart {
         (offset, length) -> new ByteReader(batchParts.readRange(partIndex, offset, length)));
   }
 
+  /**
+   * Returns a part with {@code count} consecutive columns of a stored one, which has no reference.
+   * Its minima are 0.
+   */
+  public static byte[] readColumns(PartSource batchParts, int partIndex, int first, int count) {
+    byte[] table = batchParts.readRange(partIndex, 0, getOffsetPosition(first + count + 1));
+    Objects.checkFromIndexSize(first, count, readSourceCount(table));
+    int start = readOffset(table, first);
+    int length = readOffset(table, first + count) - start;
+    int position = getColumnsPosition(count);
+    ByteWriter output = new ByteWriter(position + length).putByte(FORMAT_VERSION).putInt(count);
+    for (int column = 0; column <= count; column++) {
+      output.putInt(position + readOffset(table, first + column) - start);
+    }
+    output.putBytes(new byte[count * Long.BYTES], 0, count * Long.BYTES);
+    return output.putBytes(batchParts.readRange(partIndex, start, length), 0, length).getArray();
+  }
+
   /** Reads one column of a part whose whole {@code content} is in memory. */
   public static Column readColumn(byte[] content, int sourceIndex) {
     return readColumn(
@@ -245,7 +281,8 @@ public final class SourceBatchPart {
     return new Column(values, checksum);
   }
 
-  private static int readSourceCount(byte[] table) {
+  /** {@code table} is a part, or at least its first five bytes. */
+  public static int readSourceCount(byte[] table) {
     return FormatVersion.openPart(table, "batch part", FORMAT_VERSION).getInt();
   }
 

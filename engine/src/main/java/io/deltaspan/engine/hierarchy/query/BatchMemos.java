@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import java.util.stream.Stream;
 import static io.deltaspan.engine.hierarchy.query.LevelDataflow.CELL_LEVEL;
 
 import io.deltaspan.engine.hierarchy.IndexSummary;
@@ -33,7 +34,14 @@ final class BatchMemos {
    *
    * @param memberBaselineIds identify those baselines
    */
-  record GroupMemo(List<Long> memberBaselineIds, SweepMemo<ColumnReference> columns) {}
+  record GroupMemo(List<Long> memberBaselineIds, SweepMemo<GroupColumns> columns) {}
+
+  /** One source's columns in the parts of a {@link BatchSweeper.StoredSweep}. */
+  record GroupColumns(ColumnReference seeds, ColumnReference coreAndSeeds) {
+    boolean hasCore() {
+      return coreAndSeeds.part().length > 0;
+    }
+  }
 
   private record CachedSearch(IndexSummary index, UpwardSearch search) {}
 
@@ -43,8 +51,11 @@ final class BatchMemos {
       implements PartSource.DerivedKey<RowBaseline> {}
 
   private record GroupKey(
-      int batchHash, int from, int to, BatchSweeper.Storage storage, boolean prunesSeeds)
+      int batchHash, int from, int to, boolean isStored, boolean prunesSeeds)
       implements PartSource.DerivedKey<GroupMemo> {}
+
+  private record EqualInputsKey(int batchHash, int from, int to, long referenceId)
+      implements PartSource.DerivedKey<SweepMemo<Boolean>> {}
 
   private record CellKey(int batchHash, int sourceCount, IntList targets)
       implements PartSource.DerivedKey<SweepMemo<CellResult>> {}
@@ -116,7 +127,8 @@ final class BatchMemos {
     long columnBytes =
         memo.columns().entries().stream()
             .filter(Objects::nonNull)
-            .map(entry -> entry.result().part())
+            .map(SweepMemo.Entry::result)
+            .flatMap(columns -> Stream.of(columns.seeds().part(), columns.coreAndSeeds().part()))
             .distinct()
             .mapToLong(part -> part.length)
             .sum();
@@ -130,7 +142,23 @@ final class BatchMemos {
   private GroupKey createGroupKey(int level, int group, int from, int to) {
     StoredLevels levels = new StoredLevels(summary, plan.storedLevel());
     return new GroupKey(
-        batchHash, from, to, levels.selectStorage(level, group), plan.storedLevel() > 0);
+        batchHash, from, to, levels.hasParts(level, group), plan.storedLevel() > 0);
+  }
+
+  /** Returns the inputs of a group whose rows are known to equal those of a reference. */
+  SweepMemo<Boolean> loadEqualInputs(int level, int group, int from, int to, long referenceId) {
+    SweepMemo<Boolean> memo =
+        findEntry(findPart(level, group), new EqualInputsKey(batchHash, from, to, referenceId));
+    return memo != null ? memo : SweepMemo.createEmpty(to - from);
+  }
+
+  void putEqualInputs(int level, int group, int from, long referenceId, SweepMemo<Boolean> memo) {
+    int width = memo.entries().size();
+    putEntry(
+        findPart(level, group),
+        new EqualInputsKey(batchHash, from, from + width, referenceId),
+        memo,
+        (long) BYTES_PER_ENTRY * width);
   }
 
   /** {@code targets} are the local indexes of the cell's table. */

@@ -76,23 +76,38 @@ final class BatchSweeper {
     CORE_AND_SEEDS
   }
 
-  /** Like the other overload, for a batch that stores the first level if {@code isStored}. */
+  /**
+   * The encoded rows of each member of a group, and {@link SourceBatchPart}s of the swept sources.
+   *
+   * @param seedPart without the cores; empty for {@link Storage#NONE}
+   * @param corePart with them; empty unless for {@link Storage#CORE_AND_SEEDS}
+   */
+  record StoredSweep(List<byte[]> memberRows, byte[] seedPart, byte[] corePart) {
+    static final StoredSweep EMPTY = new StoredSweep(List.of(), new byte[0], new byte[0]);
+  }
+
+  /** Returns the encoded rows of each member and then, if {@code isStored}, the group's part. */
   List<byte[]> sweepGroup(
       GroupIndex group,
       Consumer<DistanceRows> inputLoader,
       List<UpwardSearch> searches,
       boolean isStored) {
-    return sweepGroup(
-        group, inputLoader, searches, isStored ? Storage.CORE_AND_SEEDS : Storage.NONE, false);
+    StoredSweep swept =
+        sweepGroup(
+            group, inputLoader, searches, isStored ? Storage.CORE_AND_SEEDS : Storage.NONE, false);
+    List<byte[]> outputs = new ArrayList<>(swept.memberRows());
+    if (isStored) {
+      outputs.add(swept.corePart());
+    }
+    return outputs;
   }
 
   /**
-   * Returns the encoded rows of each member and then, unless {@code storage} is {@code NONE}, a
-   * {@link SourceBatchPart} of these sources.
+   * Sweeps a group, and encodes what {@code storage} needs.
    *
    * @param prunesSeeds whether to omit the seeds that the sweep has improved, which are most
    */
-  List<byte[]> sweepGroup(
+  StoredSweep sweepGroup(
       GroupIndex group,
       Consumer<DistanceRows> inputLoader,
       List<UpwardSearch> searches,
@@ -101,28 +116,32 @@ final class BatchSweeper {
     DistanceRows targetRows = getGroupRows();
     SweptGroup swept = sweepGroup(group, inputLoader, searches);
     if (storage == Storage.NONE) {
-      return swept.memberRows();
+      return new StoredSweep(swept.memberRows(), new byte[0], new byte[0]);
     }
     int width = searches.size();
-    SourceBatchPart part = new SourceBatchPart(width);
+    boolean storesCore = storage == Storage.CORE_AND_SEEDS;
+    SourceBatchPart seedPart = new SourceBatchPart(width);
+    SourceBatchPart corePart = new SourceBatchPart(width);
     for (int first = 0; first < width; first += COLUMNS_PER_COPY) {
       int count = Math.min(COLUMNS_PER_COPY, width - first);
-      long[][] columns =
-          storage == Storage.SEEDS ? new long[count][0] : coreRows.copyColumns(first, count);
+      long[][] columns = storesCore ? coreRows.copyColumns(first, count) : new long[0][];
       for (int source = first; source < first + count; source++) {
-        UpwardSearch seeds = searches.get(source);
-        StoredColumn.appendColumn(
-            layout,
-            part,
-            new SweepInput(
-                columns[source - first],
-                prunesSeeds ? seeds.retainFinalSeeds(layout, targetRows, source) : seeds),
-            swept.summaries().get(source));
+        UpwardSearch seeds =
+            prunesSeeds
+                ? searches.get(source).retainFinalSeeds(layout, targetRows, source)
+                : searches.get(source);
+        SweepSummary summary = swept.summaries().get(source);
+        StoredColumn.appendColumn(layout, seedPart, new SweepInput(new long[0], seeds), summary);
+        if (storesCore) {
+          StoredColumn.appendColumn(
+              layout, corePart, new SweepInput(columns[source - first], seeds), summary);
+        }
       }
     }
-    List<byte[]> outputs = new ArrayList<>(swept.memberRows());
-    outputs.add(part.toByteArray());
-    return outputs;
+    return new StoredSweep(
+        swept.memberRows(),
+        seedPart.toByteArray(),
+        storesCore ? corePart.toByteArray() : new byte[0]);
   }
 
   private DistanceRows getGroupRows() {

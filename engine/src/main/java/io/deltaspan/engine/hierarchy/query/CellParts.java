@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import org.jspecify.annotations.Nullable;
 import static io.deltaspan.engine.hierarchy.query.LevelDataflow.CELL_LEVEL;
 
 import io.deltaspan.engine.hierarchy.build.EntryCompiler;
@@ -16,7 +17,8 @@ import java.util.concurrent.atomic.LongAdder;
 /** Computes the parts of one batch's cells on one node, from the rows of its dataflow. */
 final class CellParts {
   /** {@code rows} has those of all sources that are pending in {@code memo}. */
-  private record CachedRows(InputRows rows, SweepMemo<CellResult> memo) {}
+  private record CachedRows(
+      InputRows rows, SweepMemo<CellResult> memo, byte @Nullable [] referencePart) {}
 
   /** A computation whose inputs have arrived. */
   interface PartEncoder {
@@ -62,8 +64,17 @@ final class CellParts {
           SweepMemo<CellResult> memo = memos.loadCell(cell, targets.listVertices(cell));
           return dataflow
               .fetchRows(CELL_LEVEL, cell, 0, plan.sourceAddresses().length, memo)
-              .thenApply(rows -> new CachedRows(rows, memo));
+              .thenCombine(
+                  readReferencePart(cell), (rows, part) -> new CachedRows(rows, memo, part));
         });
+  }
+
+  private CompletableFuture<byte @Nullable []> readReferencePart(int cell) {
+    ReferenceRows reference = dataflow.getReference();
+    return reference == null
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.supplyAsync(
+            () -> reference.getBatch().readCell(cell), Thread::startVirtualThread);
   }
 
   CompletableFuture<PartEncoder> preparePart(int cell) {
@@ -101,6 +112,9 @@ final class CellParts {
       memos.putCell(cell, vertices, updated);
     }
     byte[] part = sweep.encodePart(layout, plan.storedLevel());
+    if (cached.referencePart() != null) {
+      part = ReferenceBatch.subtractCell(part, cached.referencePart());
+    }
     dataflow.recordSweep(CELL_LEVEL, pending.length, searches.size(), startNanos);
     return part;
   }

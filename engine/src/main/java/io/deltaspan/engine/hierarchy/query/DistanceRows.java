@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import java.util.BitSet;
 import io.deltaspan.format.DistanceLayout;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -124,6 +125,24 @@ public final class DistanceRows {
       layout.copyDistance(distances, row * width + source, column, row);
     }
     return column;
+  }
+
+  /** Returns the sources that have other distances in {@code other}, which has the same shape. */
+  BitSet findChangedColumns(DistanceRows other) {
+    int rowLength = width * getWordCount();
+    long[] changedBits = new long[rowLength];
+    for (int start = 0; start < rowCount * rowLength; start += rowLength) {
+      for (int word = 0; word < rowLength; word++) {
+        changedBits[word] |= distances[start + word] ^ other.distances[start + word];
+      }
+    }
+    BitSet sources = new BitSet();
+    for (int word = 0; word < rowLength; word++) {
+      if (changedBits[word] != 0) {
+        sources.set(word / getWordCount());
+      }
+    }
+    return sources;
   }
 
   /** Returns consecutive columns. Those of one cache line cost little more than one. */

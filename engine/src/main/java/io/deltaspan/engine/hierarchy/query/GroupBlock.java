@@ -1,5 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import io.deltaspan.engine.hierarchy.query.BatchSweeper.Storage;
+import io.deltaspan.engine.hierarchy.query.BatchMemos.GroupColumns;
 import static io.deltaspan.engine.hierarchy.query.BlockRows.NO_BASELINE;
 
 import io.deltaspan.engine.hierarchy.query.BatchMemos.GroupMemo;
@@ -25,11 +27,12 @@ final class GroupBlock {
   private final int level;
   private final int group;
   private final int[] memberParts;
+  private final Storage storage;
   private final int from;
   private final int to;
   private final int wordCount;
   private final @Nullable RowBaseline[] baselines;
-  private final SweepMemo<ColumnReference> memo;
+  private final SweepMemo<GroupColumns> memo;
 
   /** The encoded {@link BlockRows} of each member, and then the stored columns, if any. */
   private final List<byte[]> outputs = new ArrayList<>();
@@ -46,12 +49,14 @@ final class GroupBlock {
       int group,
       int[] memberParts,
       boolean hasProgram,
+      Storage storage,
       int from,
       int to,
       int wordCount) {
     this.memos = memos;
     this.level = level;
     this.group = group;
+    this.storage = storage;
     this.from = from;
     this.to = to;
     this.wordCount = wordCount;
@@ -61,11 +66,13 @@ final class GroupBlock {
     GroupMemo cached = hasProgram ? memos.findGroup(level, group, from, to) : null;
     memo =
         cached != null && cached.memberBaselineIds().equals(listBaselineIds())
-            ? cached.columns()
+            ? cached
+                .columns()
+                .retainResults(columns -> storage != Storage.CORE_AND_SEEDS || columns.hasCore())
             : SweepMemo.createEmpty(to - from);
   }
 
-  SweepMemo<ColumnReference> getMemo() {
+  SweepMemo<GroupColumns> getMemo() {
     return memo;
   }
 
@@ -78,27 +85,33 @@ final class GroupBlock {
    * Completes the block of a group.
    *
    * @param sources the pending ones of {@link #getMemo} for {@code inputs}
-   * @param swept the result of {@link BatchSweeper#sweepGroup} for them; empty without sources
+   * @param swept the result of {@link BatchSweeper#sweepGroup} for them
    */
   void completeSweep(
-      List<SweepMemo.Input> inputs, int[] sources, List<byte[]> swept, boolean isStored) {
+      List<SweepMemo.Input> inputs, int[] sources, BatchSweeper.StoredSweep swept) {
     List<Long> earlierIds = listBaselineIds();
-    BitSet changedSources = addMembers(sources, swept);
-    byte[] part = isStored && sources.length > 0 ? swept.getLast() : new byte[0];
-    List<ColumnReference> columns = new ArrayList<>();
+    BitSet changedSources = addMembers(sources, swept.memberRows());
+    List<GroupColumns> columns = new ArrayList<>();
     for (int source = 0; source < to - from; source++) {
       int lane = Arrays.binarySearch(sources, source);
-      columns.add(lane >= 0 ? new ColumnReference(part, lane) : memo.getResult(source));
+      columns.add(
+          lane < 0
+              ? memo.getResult(source)
+              : new GroupColumns(
+                  new ColumnReference(swept.seedPart(), lane),
+                  new ColumnReference(swept.corePart(), lane)));
     }
-    if (isStored) {
-      outputs.add(
-          sources.length == to - from
-              ? part
-              : SourceBatchPart.joinColumns(new byte[0], columns, new byte[0]));
+    boolean storesCore = storage == Storage.CORE_AND_SEEDS;
+    if (storage != Storage.NONE && sources.length == to - from) {
+      outputs.add(storesCore ? swept.corePart() : swept.seedPart());
+    } else if (storage != Storage.NONE) {
+      List<ColumnReference> stored =
+          columns.stream().map(each -> storesCore ? each.coreAndSeeds() : each.seeds()).toList();
+      outputs.add(SourceBatchPart.joinColumns(new byte[0], stored, new byte[0]));
     }
     List<Long> ids = listBaselineIds();
-    SweepMemo<ColumnReference> updated =
-        (ids.equals(earlierIds) ? memo : SweepMemo.<ColumnReference>createEmpty(to - from))
+    SweepMemo<GroupColumns> updated =
+        (ids.equals(earlierIds) ? memo : SweepMemo.<GroupColumns>createEmpty(to - from))
             .addResults(
                 inputs,
                 Arrays.stream(sources).filter(source -> !changedSources.get(source)).toArray(),

@@ -131,7 +131,9 @@ public final class IndexedBatchReader implements BatchReader {
         new StoredLevels(
             IndexSummary.load(indexParts, snapshot.countCells()),
             CellPreamble.readStoredLevel(batchParts, cellIndex));
-    return new StoredGroup(layout, batchParts, indexParts, levels, 0, findGroupIndex(cellIndex));
+    ReferenceBatch reference = batchParts instanceof PackedCells packed ? packed.reference() : null;
+    return new StoredGroup(
+        layout, batchParts, indexParts, reference, levels, 0, findGroupIndex(cellIndex));
   }
 
   private long[] roundDistances(long[] words) {

@@ -1,13 +1,24 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
-/** The rows of one cell or group for {@code sourceCount} consecutive sources. */
-record InputRows(List<BlockRows> blocks, int blockWidth, int sourceCount) {
+/**
+ * The rows of one cell or group for {@code sourceCount} consecutive sources.
+ *
+ * @param referenceRows the complete rows that replace the omitted baselines with the same id
+ */
+record InputRows(
+    List<BlockRows> blocks, int blockWidth, int sourceCount, @Nullable InputRows referenceRows) {
+  InputRows(List<BlockRows> blocks, int blockWidth, int sourceCount) {
+    this(blocks, blockWidth, sourceCount, null);
+  }
+
   /** Returns the rows of {@link DistanceRows#BLOCK_WIDTH} sources per encoded block. */
   static InputRows fromEncoded(List<byte[]> blocks, int sourceCount) {
     return new InputRows(
@@ -37,9 +48,23 @@ record InputRows(List<BlockRows> blocks, int blockWidth, int sourceCount) {
 
   /** Fills {@code output} with the columns of the ascending {@code sources}. */
   void loadRows(int[] sources, DistanceRows output) {
+    int[] lanes = IntStream.range(0, sources.length).toArray();
+    if (referenceRows == null) {
+      loadLanes(sources, lanes, output);
+      return;
+    }
+    int[] lackingLanes = Arrays.stream(lanes).filter(lane -> lacksRows(sources[lane])).toArray();
+    int[] ownLanes = Arrays.stream(lanes).filter(lane -> !lacksRows(sources[lane])).toArray();
+    referenceRows.loadLanes(sources, lackingLanes, output);
+    loadLanes(sources, ownLanes, output);
+  }
+
+  /** Fills the ascending {@code lanes} of {@code output}, each with its one of {@code sources}. */
+  private void loadLanes(int[] sources, int[] lanes, DistanceRows output) {
     int end = sources[sources.length - 1] + 1;
     List<BlockRows> used = blocks.subList(sources[0] / blockWidth, Math.ceilDiv(end, blockWidth));
-    if (sources[0] % blockWidth == 0
+    if (lanes.length == sources.length
+        && sources[0] % blockWidth == 0
         && end - sources[0] == sources.length
         && (end % blockWidth == 0 || end == sourceCount)
         && used.stream().allMatch(block -> block.changedSources().length == 0)) {
@@ -49,21 +74,22 @@ record InputRows(List<BlockRows> blocks, int blockWidth, int sourceCount) {
           output);
       return;
     }
-    for (int lane = 0; lane < sources.length; ) {
-      lane = loadBlock(sources, lane, output);
+    for (int index = 0; index < lanes.length; ) {
+      index = loadBlock(sources, lanes, index, output);
     }
   }
 
-  /** Loads the lanes from {@code firstLane} that are in one block, and returns the next lane. */
-  private int loadBlock(int[] sources, int firstLane, DistanceRows output) {
-    int firstSource = sources[firstLane] / blockWidth * blockWidth;
+  /** Loads the lanes from {@code firstIndex} that are in one block, and returns the next index. */
+  private int loadBlock(int[] sources, int[] lanes, int firstIndex, DistanceRows output) {
+    int firstSource = sources[lanes[firstIndex]] / blockWidth * blockWidth;
     BlockRows block = blocks.get(firstSource / blockWidth);
     IntArrayList changedColumns = new IntArrayList();
     IntArrayList changedLanes = new IntArrayList();
     IntArrayList baselineColumns = new IntArrayList();
     IntArrayList baselineLanes = new IntArrayList();
-    int lane = firstLane;
-    for (; lane < sources.length && sources[lane] < firstSource + blockWidth; lane++) {
+    int index = firstIndex;
+    for (; index < lanes.length && sources[lanes[index]] < firstSource + blockWidth; index++) {
+      int lane = lanes[index];
       int column = Arrays.binarySearch(block.changedSources(), sources[lane] - firstSource);
       if (column >= 0) {
         changedColumns.add(column);
@@ -89,6 +115,6 @@ record InputRows(List<BlockRows> blocks, int blockWidth, int sourceCount) {
           output,
           baselineLanes.toIntArray());
     }
-    return lane;
+    return index;
   }
 }

@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * locates each cell's replica nodes; they are not read.
  *
  * @param storedLevel see {@link StoredLevels}
+ * @param reference the batch from which this one stores only its differences, if any
  */
 public record PackedCells(
-    PartSource batchParts, PartSource indexParts, int cellCount, int storedLevel)
+    PartSource batchParts, PartSource indexParts, int cellCount, int storedLevel, @Nullable ReferenceBatch reference)
     implements PartSource {
   /** Bounds the tables of all cells, which may be in one group. */
   private static final long MAX_TABLE_BYTES = SourceBatchPart.MAX_BYTES / 2;
@@ -43,9 +44,12 @@ public record PackedCells(
     long maxPartWidth = StoredLevels.findMaxPartWidth(summary.levels.getFirst(), wordCount);
     // The distances of the group's own core must leave half of its part to the cells.
     return (plan.storedLevel() > 0 || 2 * sourceCount <= maxPartWidth)
-        && summary.updatedCellCount
-            <= Math.max(SMALL_UPDATE_CELL_COUNT, MAX_UPDATED_CELL_SHARE * summary.countCells())
+        && isSmallUpdate(summary.updatedCellCount, summary.countCells())
         && Long.BYTES * sourceCount * targetCount <= MAX_TABLE_BYTES;
+  }
+
+  public static boolean isSmallUpdate(int updatedCellCount, int cellCount) {
+    return updatedCellCount <= Math.max(SMALL_UPDATE_CELL_COUNT, MAX_UPDATED_CELL_SHARE * cellCount);
   }
 
   /** Returns the preamble for the parts of a group's cells. It omits their trailers. */
@@ -71,7 +75,8 @@ public record PackedCells(
             new PackKey(group),
             () -> readPack(findStoredPart(partId)),
             parts -> parts.stream().mapToLong(part -> part.length).sum());
-    return pack.get(partId - groups.firstMembers()[group]);
+    byte[] stored = pack.get(partId - groups.firstMembers()[group]);
+    return reference == null ? stored : reference.restoreCell(partId, stored);
   }
 
   private List<byte[]> readPack(int groupPart) {
@@ -100,7 +105,8 @@ public record PackedCells(
     if (partId >= cellCount) {
       return batchParts.readRange(partId, offset, length);
     }
-    byte[] content = readPart(partId);
+    byte[] content =
+        reference == null ? readPart(partId) : getDecoded(partId, StoredColumns.CONTENT);
     int start = Math.min(offset, content.length);
     return Arrays.copyOfRange(content, start, start + Math.min(length, content.length - start));
   }

@@ -88,7 +88,9 @@ final class SourceSweeps implements SourceDistances {
     TargetLabels labels = new TargetLabels(group);
     labels.addTargets(cellIndex, new int[] {localIndex});
     return labels.computeDistances(
-        source, key -> keys.contains(key) ? readColumn(key) : new long[0]);
+        source,
+        key -> keys.contains(key) ? readColumn(key) : new long[0],
+        labels.getRoot().readCore(source, this::readColumn));
   }
 
   /** Tests the cores of the groups above the cell, from the stored level down, and then its own. */
@@ -147,7 +149,7 @@ final class SourceSweeps implements SourceDistances {
 
   /** Only the groups that contain the source have seeds. */
   private LazySweep openGroup(StoredGroup group, SweepProgram program) {
-    int storedCount = group.findParent() == null ? program.inputCount() : 0;
+    int storedCount = group.countLeadingDistances(program.inputCount());
     return addSweep(
         group.getIndexPart(),
         program,
@@ -162,7 +164,7 @@ final class SourceSweeps implements SourceDistances {
     if (parent != null) {
       return openMember(parent, group.groupIndex());
     }
-    long[] distances = readColumn(group.createKey(source));
+    long[] distances = group.readCore(source, this::readColumn);
     return (core, output, index) -> layout.copyDistance(distances, core, output, index);
   }
 
@@ -181,8 +183,11 @@ final class SourceSweeps implements SourceDistances {
   private Set<ColumnKey> prefetchColumns(StoredGroup firstGroup) {
     Set<ColumnKey> keys = new HashSet<>();
     for (StoredGroup group = firstGroup; group != null; group = group.findParent()) {
-      if (group.findParent() == null || group.containsCell(sourceCell)) {
+      if (group.containsCell(sourceCell)) {
         keys.add(group.createKey(source));
+      }
+      if (group.findParent() == null) {
+        keys.add(group.createCoreKey(source));
       }
     }
     keys.forEach(key -> cache.prefetchValue(key, () -> readColumn(key)));

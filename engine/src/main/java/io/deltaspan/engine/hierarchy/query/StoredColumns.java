@@ -1,5 +1,9 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.function.IntFunction;
+import java.util.function.Function;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.DistanceChecksum;
@@ -24,22 +28,17 @@ record StoredColumns(
       DistanceLayout layout, PartSource batchParts, int cellIndex, int[] sources) {
     return read(
         batchParts,
-        _ -> cellIndex,
-        Integer.MAX_VALUE,
+        source -> new ColumnKey(cellIndex, source),
         sources,
         0,
         layout,
         new DistanceRows(layout));
   }
 
-  /**
-   * Reads parts of {@code partWidth} sources each, and stores their {@code coreCount} core rows in
-   * {@code coreRows}.
-   */
+  /** Also stores the first {@code coreCount} distances of each column in {@code coreRows}. */
   static StoredColumns read(
       PartSource batchParts,
-      IntUnaryOperator partOfSource,
-      int partWidth,
+      IntFunction<ColumnKey> keyOfSource,
       int[] sources,
       int coreCount,
       DistanceLayout layout,
@@ -47,23 +46,29 @@ record StoredColumns(
     int[] checksums = new int[sources.length];
     List<UpwardSearch> searches = new ArrayList<>();
     coreRows.resize(coreCount, sources.length);
-    byte[] content = null;
+    Function<ColumnKey, SourceBatchPart.Column> reader = openReader(batchParts, sources.length);
     for (int lane = 0; lane < sources.length; lane++) {
-      int partIndex = partOfSource.applyAsInt(sources[lane]);
-      // For several sources the whole part is cached, since it may be remote.
-      if (sources.length > 1
-          && (lane == 0 || sources[lane] / partWidth != sources[lane - 1] / partWidth)) {
-        content = batchParts.getDecoded(partIndex, CONTENT);
-      }
-      SourceBatchPart.Column column =
-          content == null
-              ? SourceBatchPart.readColumn(batchParts, partIndex, sources[lane] % partWidth)
-              : SourceBatchPart.readColumn(content, sources[lane] % partWidth);
+      SourceBatchPart.Column column = reader.apply(keyOfSource.apply(sources[lane]));
       checksums[lane] = column.checksum();
       coreRows.setColumn(lane, column.distances());
       searches.add(StoredColumn.decodeSearch(layout, column.distances(), coreCount));
     }
-    return new StoredColumns(partOfSource, sources, checksums, searches);
+    return new StoredColumns(
+        source -> keyOfSource.apply(source).partIndex(), sources, checksums, searches);
+  }
+
+  /** For several sources whole parts are read and cached, since they may be remote. */
+  static Function<ColumnKey, SourceBatchPart.Column> openReader(
+      PartSource batchParts, int sourceCount) {
+    if (sourceCount == 1) {
+      return key -> SourceBatchPart.readColumn(batchParts, key.partIndex(), key.sourceInPart());
+    }
+    Int2ObjectMap<byte[]> contentOfPart = new Int2ObjectOpenHashMap<>();
+    return key ->
+        SourceBatchPart.readColumn(
+            contentOfPart.computeIfAbsent(
+                key.partIndex(), _ -> batchParts.getDecoded(key.partIndex(), CONTENT)),
+            key.sourceInPart());
   }
 
   /** Throws {@code DATA_LOST} unless the {@code summaries} of a whole sweep have the checksums. */

@@ -1,5 +1,8 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import java.util.Objects;
+import io.deltaspan.format.result.SourceBatchPart;
+import java.util.function.Function;
 import static io.deltaspan.engine.hierarchy.query.DistanceRows.BLOCK_WIDTH;
 
 import io.deltaspan.engine.hierarchy.GroupIndex;
@@ -19,11 +22,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One group of the index, with what a batch stored of it. Its own sweeps are whole, so their
  * checksums verify the rows of its members.
+ *
+ * @param reference the batch from which this one stores only its differences, if any
  */
 record StoredGroup(
     DistanceLayout layout,
     PartSource batchParts,
     PartSource indexParts,
+    @Nullable ReferenceBatch reference,
     StoredLevels levels,
     int level,
     int groupIndex) {
@@ -31,6 +37,9 @@ record StoredGroup(
       implements PartSource.DerivedKey<List<byte[]>> {}
 
   private record SourceKey(int level, int groupIndex, int source)
+      implements PartSource.DerivedKey<long[]> {}
+
+  private record InputKey(int level, int groupIndex, int source)
       implements PartSource.DerivedKey<long[]> {}
 
   /** Cuts {@code sources} into blocks for {@link #readMemberRows}. */
@@ -50,10 +59,28 @@ record StoredGroup(
     return getIndexLevel(level).firstPart() + groupIndex;
   }
 
+  /** Returns the key of the column that has the seeds and the checksum of {@code source}. */
   ColumnKey createKey(int source) {
     return new ColumnKey(
         levels.findPartIndex(level, groupIndex, source),
-        source % levels.getPartWidth(level, groupIndex));
+        source
+            % levels.getPartWidth(level, groupIndex)
+            * (hasSeparateCore() ? ReferenceBatch.ROOT_COLUMN_COUNT : 1));
+  }
+
+  /** Returns the key of the column that starts with a root's core, unless the reference has it. */
+  ColumnKey createCoreKey(int source) {
+    ColumnKey key = createKey(source);
+    return hasSeparateCore() ? new ColumnKey(key.partIndex(), key.sourceInPart() + 1) : key;
+  }
+
+  /** Returns the distances that precede the seeds in the column of {@link #createKey}. */
+  int countLeadingDistances(int inputCount) {
+    return levels.isRoot(level, groupIndex) && reference == null ? inputCount : 0;
+  }
+
+  boolean hasSeparateCore() {
+    return reference != null && levels.isRoot(level, groupIndex);
   }
 
   boolean containsCell(int cellIndex) {
@@ -70,7 +97,7 @@ record StoredGroup(
       return null;
     }
     int parentIndex = getIndexLevel(level + 1).groups().findGroup(groupIndex);
-    return new StoredGroup(layout, batchParts, indexParts, levels, level + 1, parentIndex);
+    return new StoredGroup(layout, batchParts, indexParts, reference, levels, level + 1, parentIndex);
   }
 
   /** Returns the index in this group of a cell, or of a group of the level below. */
@@ -80,14 +107,70 @@ record StoredGroup(
 
   /** Also stores the core's rows in {@code coreRows}; only a root has any. */
   StoredColumns readColumns(int[] sources, int inputCount, DistanceRows coreRows) {
-    return StoredColumns.read(
-        batchParts,
-        source -> levels.findPartIndex(level, groupIndex, source),
-        levels.getPartWidth(level, groupIndex),
-        sources,
-        levels.isRoot(level, groupIndex) ? inputCount : 0,
-        layout,
-        coreRows);
+    StoredColumns columns =
+        StoredColumns.read(
+            batchParts,
+            this::createKey,
+            sources,
+            countLeadingDistances(inputCount),
+            layout,
+            coreRows);
+    if (hasSeparateCore()) {
+      readSeparateCores(sources, inputCount, coreRows);
+    }
+    return columns;
+  }
+
+  private void readSeparateCores(int[] sources, int inputCount, DistanceRows coreRows) {
+    Function<ColumnKey, SourceBatchPart.Column> reader =
+        StoredColumns.openReader(batchParts, sources.length);
+    List<long[]> cores =
+        Arrays.stream(sources)
+            .mapToObj(source -> reader.apply(createCoreKey(source)).distances())
+            .toList();
+    coreRows.resize(inputCount, sources.length);
+    if (inputCount > 0 && cores.stream().anyMatch(core -> core.length == 0)) {
+      openReference().readInputRows(sources, inputCount, coreRows);
+    }
+    for (int lane = 0; lane < sources.length; lane++) {
+      if (cores.get(lane).length > 0) {
+        coreRows.setColumn(lane, cores.get(lane));
+      }
+    }
+  }
+
+  /** Returns an array that starts with one source's distances to the core of this root. */
+  long[] readCore(int source, Function<ColumnKey, long[]> columns) {
+    long[] core = columns.apply(createCoreKey(source));
+    int inputCount = hasSeparateCore() && core.length == 0 ? loadIndex().program().inputCount() : 0;
+    return inputCount == 0 ? core : openReference().readInputColumn(source);
+  }
+
+  private StoredGroup openReference() {
+    return Objects.requireNonNull(reference).openGroup(layout, levels, level, groupIndex);
+  }
+
+  /** Fills {@code rows} for one block of sources, in a batch without a reference. */
+  private void readInputRows(int[] sources, int inputCount, DistanceRows rows) {
+    StoredGroup parent = findParent();
+    if (sources.length == 1) {
+      rows.setColumn(0, readInputColumn(sources[0]));
+    } else if (parent == null) {
+      var _ = readColumns(sources, inputCount, rows);
+    } else {
+      RowCodec.decodeBlocks(List.of(parent.readMemberRows(groupIndex, sources)), BLOCK_WIDTH, rows);
+    }
+  }
+
+  /** Returns an array that starts with one source's inputs, in a batch without a reference. */
+  private long[] readInputColumn(int source) {
+    StoredGroup parent = findParent();
+    return parent != null
+        ? parent.readMemberColumn(groupIndex, source)
+        : batchParts.getDerived(
+            new InputKey(level, groupIndex, source),
+            () -> StoredColumns.openReader(batchParts, 1).apply(createKey(source)).distances(),
+            column -> (long) Long.BYTES * column.length);
   }
 
   /** Returns one source's distances to the core of a member. */

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import java.util.function.Predicate;
 import static io.deltaspan.engine.hierarchy.query.BlockRows.NO_BASELINE;
 
 import java.util.ArrayList;
@@ -41,6 +42,13 @@ record SweepMemo<R>(List<@Nullable Entry<R>> entries) {
               return entry == null || !entry.input().equals(inputs.get(source));
             })
         .toArray();
+  }
+
+  /** Returns this memo without the results that {@code filter} rejects. */
+  SweepMemo<R> retainResults(Predicate<R> filter) {
+    List<@Nullable Entry<R>> retained = new ArrayList<>(entries);
+    retained.replaceAll(entry -> entry != null && filter.test(entry.result()) ? entry : null);
+    return new SweepMemo<>(retained);
   }
 
   R getResult(int source) {

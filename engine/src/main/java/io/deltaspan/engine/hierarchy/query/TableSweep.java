@@ -1,13 +1,14 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.engine.strategy.DistanceBlock;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 
@@ -47,9 +48,27 @@ record TableSweep(StoredGroup group, int[] cellIndexes, List<int[]> localIndexes
       labels.addTargets(cellIndexes[member], localIndexes.get(member));
     }
     long[][][] tables = new long[cellIndexes.length][sources.length][];
-    Int2ObjectMap<byte[]> contentOfPart = new Int2ObjectOpenHashMap<>();
+    Function<ColumnKey, SourceBatchPart.Column> reader =
+        StoredColumns.openReader(group.batchParts(), Integer.MAX_VALUE);
+    StoredGroup root = labels.getRoot();
+    DistanceRows cores = new DistanceRows(group.layout());
     for (int lane = 0; lane < sources.length; lane++) {
-      long[] words = labels.computeDistances(sources[lane], key -> readColumn(key, contentOfPart));
+      Map<ColumnKey, long[]> decoded = new HashMap<>();
+      Function<ColumnKey, long[]> columns =
+          key -> decoded.computeIfAbsent(key, _ -> reader.apply(key).distances());
+      if (root.hasSeparateCore() && lane % DistanceRows.BLOCK_WIDTH == 0) {
+        int end = Math.min(sources.length, lane + DistanceRows.BLOCK_WIDTH);
+        var _ =
+            root.readColumns(
+                Arrays.copyOfRange(sources, lane, end),
+                root.loadIndex().program().inputCount(),
+                cores);
+      }
+      long[] core =
+          root.hasSeparateCore()
+              ? cores.copyColumn(lane % DistanceRows.BLOCK_WIDTH)
+              : root.readCore(sources[lane], columns);
+      long[] words = labels.computeDistances(sources[lane], columns, core);
       for (int member = 0, start = 0; member < tables.length; member++) {
         int end = start + localIndexes.get(member).length * group.layout().getWordCount();
         tables[member][lane] = Arrays.copyOfRange(words, start, end);
@@ -57,14 +76,6 @@ record TableSweep(StoredGroup group, int[] cellIndexes, List<int[]> localIndexes
       }
     }
     return tables;
-  }
-
-  private long[] readColumn(ColumnKey key, Int2ObjectMap<byte[]> contentOfPart) {
-    byte[] content =
-        contentOfPart.computeIfAbsent(
-            key.partIndex(),
-            _ -> group.batchParts().getDecoded(key.partIndex(), StoredColumns.CONTENT));
-    return SourceBatchPart.readColumn(content, key.sourceInPart()).distances();
   }
 
   /** Verifies the checksums of the cells and of their groups. */

@@ -92,6 +92,10 @@ final class TargetLabels {
     };
   }
 
+  StoredGroup getRoot() {
+    return levels.getLast().group;
+  }
+
   /** Estimates the nanoseconds per target for so many sources, from the targets so far. */
   long estimateTargetNanos(int sourceCount) {
     return (16 * arcCount + entryCount * sourceCount) / Math.max(1, targetCount);
@@ -99,21 +103,24 @@ final class TargetLabels {
 
   /**
    * Returns the unrounded distances from {@code source} to the targets. {@code columns} may return
-   * no words for a cell or a group below the stored level that does not contain the source.
+   * no words for a column that has only seeds, if its cell or group does not contain the source.
+   *
+   * @param core starts with the distances to the core of {@link #getRoot}
    */
-  long[] computeDistances(int source, Function<ColumnKey, long[]> columns) {
+  long[] computeDistances(int source, Function<ColumnKey, long[]> columns, long[] core) {
     long[] distances = layout.createDistances(targetCount);
     bucketsOfCell.forEach(
         (cellIndex, buckets) ->
             joinSeeds(columns.apply(new ColumnKey(cellIndex, source)), 0, buckets, distances));
-    for (Level level : levels.subList(0, levels.size() - 1)) {
-      joinSeeds(columns.apply(level.group.createKey(source)), 0, level.buckets, distances);
+    for (Level level : levels) {
+      joinSeeds(
+          columns.apply(level.group.createKey(source)),
+          level.group.countLeadingDistances(level.index.program().inputCount()),
+          level.buckets,
+          distances);
     }
-    Level stored = levels.getLast();
-    long[] column = columns.apply(stored.group.createKey(source));
-    joinSeeds(column, stored.index.program().inputCount(), stored.buckets, distances);
     for (Int2ObjectMap.Entry<Bucket> entry : Int2ObjectMaps.fastIterable(coreBuckets)) {
-      joinBucket(column, entry.getIntKey(), entry.getValue(), distances);
+      joinBucket(core, entry.getIntKey(), entry.getValue(), distances);
     }
     return distances;
   }

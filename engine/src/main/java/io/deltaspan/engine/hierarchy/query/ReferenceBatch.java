@@ -1,0 +1,76 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.result.SourceBatchPart;
+import io.deltaspan.format.result.SourceBatchPart.ColumnReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The stored batch from which another one stores only its differences
+ * (journal/result-differences.md). Both have the same sources, groups and stored level, and the
+ * reference has no reference of its own. A value is omitted if and only if it equals the
+ * reference's, so the bytes do not depend on any cache.
+ *
+ * <ul>
+ *   <li>A cell's part is replaced by a {@linkplain #subtractCell patch}.
+ *   <li>A root has two columns per source: its seeds, and then its core, which is empty if the
+ *       reference has the same distances for that group.
+ * </ul>
+ *
+ * @param batchParts has a part for each cell
+ * @param indexParts the reference's index, oriented for its sources
+ */
+public record ReferenceBatch(PartSource batchParts, PartSource indexParts) {
+  /** The columns of a root's part for each source. */
+  static final int ROOT_COLUMN_COUNT = 2;
+
+  /** Returns a group of the reference, whose index has the groups of {@code levels}. */
+  StoredGroup openGroup(DistanceLayout layout, StoredLevels levels, int level, int group) {
+    IndexSummary summary = IndexSummary.load(indexParts, levels.summary().countCells());
+    StoredLevels ownLevels = new StoredLevels(summary, levels.storedLevel());
+    return new StoredGroup(layout, batchParts, indexParts, null, ownLevels, level, group);
+  }
+
+  byte[] readCell(int cell) {
+    return batchParts.getDecoded(cell, StoredColumns.CONTENT);
+  }
+
+  /**
+   * Returns a part with those columns of the cell's {@code part} that differ from the reference's
+   * {@code earlier} part, and the same trailer. Its preamble lists their sources, and continues
+   * with that of {@code part}.
+   */
+  static byte[] subtractCell(byte[] part, byte[] earlier) {
+    int[] sources =
+        IntStream.range(0, SourceBatchPart.readSourceCount(part))
+            .filter(source -> !SourceBatchPart.hasEqualColumns(part, earlier, source))
+            .toArray();
+    byte[] preamble = SourceBatchPart.readPreamble(part);
+    return SourceBatchPart.joinColumns(
+        new ByteWriter().putPackedInts(sources).putBytes(preamble, 0, preamble.length).toByteArray(),
+        IntStream.of(sources).mapToObj(source -> new ColumnReference(part, source)).toList(),
+        SourceBatchPart.readTrailer(part));
+  }
+
+  /** Returns the part, without its trailer, from which {@link #subtractCell} made {@code patch}. */
+  byte[] restoreCell(int cell, byte[] patch) {
+    byte[] earlier = readCell(cell);
+    List<ColumnReference> columns = new ArrayList<>();
+    for (int source = 0; source < SourceBatchPart.readSourceCount(earlier); source++) {
+      columns.add(new ColumnReference(earlier, source));
+    }
+    ByteReader preamble = new ByteReader(SourceBatchPart.readPreamble(patch));
+    int[] sources = preamble.getPackedInts();
+    for (int column = 0; column < sources.length; column++) {
+      columns.set(sources[column], new ColumnReference(patch, column));
+    }
+    return SourceBatchPart.joinColumns(
+        preamble.getBytes(preamble.getRemaining()), columns, new byte[0]);
+  }
+}

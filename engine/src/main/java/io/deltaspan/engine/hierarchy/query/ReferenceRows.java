@@ -1,0 +1,297 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import io.deltaspan.engine.hierarchy.GroupIndex;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
+import io.deltaspan.engine.hierarchy.simd.RowCodec;
+import io.deltaspan.engine.strategy.TaskStrategy;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.index.SweepProgram;
+import io.deltaspan.format.result.SourceBatchPart;
+import io.deltaspan.runtime.StageNode;
+import io.deltaspan.runtime.ValueFetcher;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * The rows that each group had in the {@link ReferenceBatch} of a stage. Those of a root are
+ * stored. Any other group's are a value of the dataflow on the node of its parent's block, which
+ * has them as a {@link RowBaseline}, or sweeps the parent again.
+ */
+final class ReferenceRows {
+  /** Added to the member in the output of a block's key, which then names the reference's rows. */
+  static final int FIRST_OUTPUT = 1 << 21;
+
+  private record RowsKey(int level, int group, int from, int to)
+      implements PartSource.DerivedKey<byte[]> {}
+
+  private final StageNode node;
+  private final DistanceLayout layout;
+  private final IndexedBatchPlan plan;
+  private final TaskStrategy.Reference reference;
+  private final ValueFetcher fetcher;
+  private final IndexSummary summary;
+  private final StoredLevels levels;
+  private final BatchMemos memos;
+  private final FutureCache<Key, List<byte[]>> sweeps = new FutureCache<>();
+  private final FutureCache<RowsKey, byte[]> storedRows = new FutureCache<>();
+
+  ReferenceRows(
+      StageNode node,
+      DistanceLayout layout,
+      int cellCount,
+      IndexedBatchPlan plan,
+      TaskStrategy.Reference reference,
+      ValueFetcher fetcher) {
+    this.node = node;
+    this.layout = layout;
+    this.plan = plan;
+    this.reference = reference;
+    this.fetcher = fetcher;
+    summary = IndexSummary.load(reference.indexParts(), cellCount);
+    levels = new StoredLevels(summary, plan.storedLevel());
+    memos = new BatchMemos(reference.indexParts(), summary, plan, reference.id());
+  }
+
+  /** Returns the id of the baselines that the reference's stage has computed. */
+  long getId() {
+    return reference.id();
+  }
+
+  ReferenceBatch getBatch() {
+    return new ReferenceBatch(reference.batchParts(), reference.indexParts());
+  }
+
+  IndexSummary getSummary() {
+    return summary;
+  }
+
+  /** Returns false for a group that is open in the reference. */
+  boolean hasRows(int level, int group) {
+    return !summary.top.isOpen(level, group);
+  }
+
+  /**
+   * Returns whether a group that is not open in the stage's index has the same contraction in the
+   * reference's. All groups and cells below it then have too.
+   */
+  boolean isShared(int level, int group) {
+    return hasRows(level, group)
+        && Arrays.binarySearch(reference.changedParts(), memos.findPart(level, group)) < 0;
+  }
+
+  CompletableFuture<GroupIndex> loadGroup(int level, int group) {
+    return LevelDataflow.loadPart(() -> openGroup(level, group).loadIndex());
+  }
+
+  /**
+   * Returns the complete rows of a group that {@link #hasRows}, in the order of the reference's
+   * index. {@code from} is a multiple of the level's block width, and so is {@code to} unless it is
+   * the end of the batch.
+   */
+  CompletableFuture<InputRows> fetchRows(int level, int group, int from, int to) {
+    boolean hasParent = level < plan.storedLevel() && !levels.isRoot(level, group);
+    int width = hasParent ? plan.blockWidths()[level + 1] : plan.blockWidths()[level];
+    List<CompletableFuture<BlockRows>> blocks = new ArrayList<>();
+    for (int first = from; first < to; first += width) {
+      blocks.add(
+          hasParent
+              ? fetchFromParent(level, group, first)
+              : storedRows
+                  .getFuture(
+                      new RowsKey(level, group, first, Math.min(to, first + width)), this::loadRows)
+                  .thenApply(rows -> BlockRows.createComplete(getId(), rows)));
+    }
+    return FutureCache.collectResults(blocks)
+        .thenApply(fetched -> new InputRows(fetched, width, to - from));
+  }
+
+  private CompletableFuture<BlockRows> fetchFromParent(int level, int group, int from) {
+    int parent = summary.levels.get(level + 1).groups().findGroup(group);
+    int member = group - findFirstMember(level + 1, parent);
+    return fetcher
+        .fetchValue(new Key(level + 1, parent, from, FIRST_OUTPUT + member).pack())
+        .thenApply(BlockRows::decode);
+  }
+
+  private CompletableFuture<byte[]> loadRows(RowsKey key) {
+    byte[] cached = reference.batchParts().findDerived(key);
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    return (key.level() > plan.storedLevel() ? collectRows(key) : readRows(key))
+        .thenApply(
+            rows -> {
+              reference.batchParts().putDerived(key, rows, rows.length);
+              return rows;
+            });
+  }
+
+  private CompletableFuture<byte[]> readRows(RowsKey key) {
+    CompletableFuture<GroupIndex> group = loadGroup(key.level(), key.group());
+    CompletableFuture<byte[]> part = readColumns(key.level(), key.group(), key.from(), key.to());
+    return CompletableFuture.allOf(group, part)
+        .thenCompose(
+            _ ->
+                node.submitWork(
+                    reserveRows(group.join().program(), key),
+                    () -> {
+                      DistanceRows rows = createRows(group.join().program(), key);
+                      for (int lane = 0; lane < rows.getWidth(); lane++) {
+                        rows.setColumn(
+                            lane, SourceBatchPart.readColumn(part.join(), lane).distances());
+                      }
+                      return encodeRows(rows);
+                    }));
+  }
+
+  /** Above the stored level, a group's core vertices and mirrors are among its members'. */
+  private CompletableFuture<byte[]> collectRows(RowsKey key) {
+    int level = key.level();
+    // The members' blocks may be wider.
+    int width = plan.blockWidths()[level - 1];
+    int from = key.from() / width * width;
+    int to = Math.min(plan.sourceAddresses().length, from + width);
+    CompletableFuture<GroupIndex> group = loadGroup(level, key.group());
+    CompletableFuture<List<InputRows>> members =
+        FutureCache.collectResults(
+            IntStream.range(
+                    findFirstMember(level, key.group()), findFirstMember(level, key.group() + 1))
+                .mapToObj(member -> fetchRows(level - 1, member, from, to))
+                .toList());
+    int[] sources = IntStream.range(key.from() - from, key.to() - from).toArray();
+    return CompletableFuture.allOf(group, members)
+        .thenCompose(
+            _ ->
+                node.submitWork(
+                    2 * reserveRows(group.join().program(), key),
+                    () -> encodeRows(selectInputs(group.join(), members.join(), sources, key))));
+  }
+
+  private DistanceRows selectInputs(
+      GroupIndex group, List<InputRows> members, int[] sources, RowsKey key) {
+    SweepProgram program = group.program();
+    DistanceRows rows = createRows(program, key);
+    DistanceRows memberRows = new DistanceRows(layout);
+    int rowLength = sources.length * layout.getWordCount();
+    for (int member = 0; member < members.size(); member++) {
+      int[] positions = group.memberPositions().get(member);
+      memberRows.resize(positions.length, sources.length);
+      members.get(member).loadRows(sources, memberRows);
+      for (int core = 0; core < positions.length; core++) {
+        int mirror = positions[core] - program.getPositionCount();
+        if (mirror >= 0 || positions[core] < program.ownedCoreCount()) {
+          int row = mirror >= 0 ? program.ownedCoreCount() + mirror : positions[core];
+          System.arraycopy(
+              memberRows.getArray(), core * rowLength, rows.getArray(), row * rowLength, rowLength);
+        }
+      }
+    }
+    return rows;
+  }
+
+  /** Returns the encoded {@link BlockRows} that {@code key} names. */
+  CompletableFuture<byte[]> computeValue(Key key) {
+    int member = key.output() - FIRST_OUTPUT;
+    RowBaseline baseline =
+        memos.findBaseline(findMemberPart(key, member), key.source(), findEnd(key));
+    return baseline != null && baseline.stageId() == getId()
+        ? CompletableFuture.completedFuture(baseline.content())
+        : sweeps
+            .getFuture(new Key(key.level(), key.group(), key.source(), 0), this::sweepBlock)
+            .thenApply(memberRows -> memberRows.get(member));
+  }
+
+  private CompletableFuture<List<byte[]>> sweepBlock(Key key) {
+    CompletableFuture<GroupIndex> group = loadGroup(key.level(), key.group());
+    CompletableFuture<InputRows> rows =
+        fetchRows(key.level(), key.group(), key.source(), findEnd(key));
+    CompletableFuture<byte[]> part =
+        readColumns(key.level(), key.group(), key.source(), findEnd(key));
+    return CompletableFuture.allOf(group, rows, part)
+        .thenCompose(
+            _ ->
+                node.submitWork(
+                    plan.computeReservation(
+                        BatchSweeper.estimateGroupBytes(group.join().program())),
+                    () -> sweepBlock(key, group.join(), rows.join(), part.join())));
+  }
+
+  private List<byte[]> sweepBlock(Key key, GroupIndex group, InputRows rows, byte[] part) {
+    long startNanos = System.nanoTime();
+    int coreCount = levels.isRoot(key.level(), key.group()) ? group.program().inputCount() : 0;
+    int[] lanes = IntStream.range(0, rows.sourceCount()).toArray();
+    List<UpwardSearch> searches = new ArrayList<>();
+    int[] checksums = new int[lanes.length];
+    for (int lane : lanes) {
+      SourceBatchPart.Column column = SourceBatchPart.readColumn(part, lane);
+      searches.add(StoredColumn.decodeSearch(layout, column.distances(), coreCount));
+      checksums[lane] = column.checksum();
+    }
+    BatchSweeper.SweptGroup swept =
+        BatchSweeper.getInstance(layout)
+            .sweepGroup(group, coreRows -> rows.loadRows(lanes, coreRows), searches);
+    new StoredColumns(
+            source -> levels.findPartIndex(key.level(), key.group(), source),
+            IntStream.range(key.source(), findEnd(key)).toArray(),
+            checksums,
+            searches)
+        .verifyChecksums(swept.summaries());
+    List<byte[]> memberRows = new ArrayList<>();
+    for (byte[] encoded : swept.memberRows()) {
+      int memberPart = findMemberPart(key, memberRows.size());
+      memberRows.add(memos.putBaseline(memberPart, key.source(), findEnd(key), encoded).content());
+    }
+    node.recordPhase("sweep reference level " + (key.level() + 1), startNanos);
+    return memberRows;
+  }
+
+  /** Reads the columns of at most {@link DistanceRows#BLOCK_WIDTH} sources as a part. */
+  private CompletableFuture<byte[]> readColumns(int level, int group, int from, int to) {
+    ColumnKey first = openGroup(level, group).createKey(from);
+    return LevelDataflow.loadPart(
+        () ->
+            SourceBatchPart.readColumns(
+                reference.batchParts(), first.partIndex(), first.sourceInPart(), to - from));
+  }
+
+  private StoredGroup openGroup(int level, int group) {
+    return getBatch().openGroup(layout, levels, level, group);
+  }
+
+  private int findFirstMember(int level, int group) {
+    return summary.levels.get(level).groups().firstMembers()[group];
+  }
+
+  private int findMemberPart(Key key, int member) {
+    return memos.findPart(key.level() - 1, findFirstMember(key.level(), key.group()) + member);
+  }
+
+  private int findEnd(Key key) {
+    return Math.min(plan.sourceAddresses().length, key.source() + plan.blockWidths()[key.level()]);
+  }
+
+  private long reserveRows(SweepProgram program, RowsKey key) {
+    return plan.computeReservation(
+        2L * Long.BYTES * program.countInputWords() * (key.to() - key.from()));
+  }
+
+  private DistanceRows createRows(SweepProgram program, RowsKey key) {
+    DistanceRows rows = new DistanceRows(layout);
+    rows.resize(program.inputCount(), key.to() - key.from());
+    return rows;
+  }
+
+  private static byte[] encodeRows(DistanceRows rows) {
+    return new RowCodec().encodeRows(rows, IntStream.range(0, rows.getRowCount()).toArray());
+  }
+
+  void close() {
+    sweeps.close();
+    storedRows.close();
+  }
+}
