@@ -1,5 +1,6 @@
 package io.deltaspan.engine.strategy;
 
+import org.jspecify.annotations.Nullable;
 import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.format.PartSource;
@@ -21,6 +22,7 @@ public interface TaskStrategy<P> extends SearchStrategy {
    * @param workerMemoryBytes the smallest memory budget of any worker
    * @param nodeMemoryBytes the smallest memory budget of any node
    * @param targetAddresses ascending; the vertices whose distances the batch should store
+   * @param reference the batch from which this one stores only its differences, if any
    */
   record Input(
       SnapshotLayout layout,
@@ -28,7 +30,28 @@ public interface TaskStrategy<P> extends SearchStrategy {
       int workerCount,
       long workerMemoryBytes,
       long nodeMemoryBytes,
-      long[] targetAddresses) {}
+      long[] targetAddresses,
+      @Nullable Reference reference) {
+    public Input(
+        SnapshotLayout layout,
+        PartSource indexParts,
+        int workerCount,
+        long workerMemoryBytes,
+        long nodeMemoryBytes,
+        long[] targetAddresses) {
+      this(layout, indexParts, workerCount, workerMemoryBytes, nodeMemoryBytes, targetAddresses, null);
+    }
+  }
+
+  /**
+   * A stored batch of the same sources, on an index with the same groups and weight format.
+   *
+   * @param id that of the stage which computed it
+   * @param batchParts has a part for each cell
+   * @param indexParts oriented like those of the {@link Input}
+   * @param changedParts ascending; the parts of the input's index that are other blobs than these
+   */
+  record Reference(long id, PartSource batchParts, PartSource indexParts, int[] changedParts) {}
 
   /**
    * Shares of every node's memory budget.

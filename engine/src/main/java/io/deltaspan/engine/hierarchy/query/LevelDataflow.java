@@ -1,5 +1,8 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.hierarchy.CellIndex;
@@ -44,6 +47,7 @@ import java.util.stream.Stream;
  *   <li>A <em>block</em>: the final rows of a group's members for consecutive sources, as {@link
  *       BlockRows}. It needs the group's rows from the level above, and the exits of the sources
  *       that start in the group.
+ *   <li>A member's rows in the {@link ReferenceRows reference}, if the batch has one.
  *   <li>The part of a cell, in a batch with {@link PackedCells}.
  *   <li>A <em>chunk</em> of an index part that many nodes need; see {@link ChunkValues}.
  * </ul>
@@ -105,6 +109,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final DistanceLayout layout;
   private final IndexSummary summary;
   private final IndexedBatchPlan plan;
+  private final StoredLevels levels;
   private final BatchMemos memos;
   private final IntFunction<CompletableFuture<byte[]>> cellPartFunction;
   private final int topLevel;
@@ -115,12 +120,16 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final ValueFetcher fetcher;
   private final ChunkValues programs;
   private final TopBlocks top;
+  private final @Nullable ReferenceRows reference;
   private final LongAdder sweptArcCount = new LongAdder();
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
   private final Map<Integer, Reference<GroupIndex>> loadedGroups = new ConcurrentHashMap<>();
   private final FutureCache<Key, UpwardSearch> searches = new FutureCache<>();
   private final FutureCache<Integer, Map<Integer, UpwardSearch>> cellSearches = new FutureCache<>();
   private final FutureCache<Key, GroupBlock> blocks = new FutureCache<>();
+
+  /** The inputs of the roots' blocks in a batch with a reference, which are used twice. */
+  private final FutureCache<Key, InputRows> rootRows = new FutureCache<>();
 
   /** The exits and blocks that may be hedged, and whose input values have arrived. */
   private final Set<Key> runnableKeys = ConcurrentHashMap.newKeySet();
@@ -136,6 +145,7 @@ final class LevelDataflow implements ValueFetcher.Values {
       PartSource indexParts,
       IndexedBatchPlan plan,
       BatchMemos memos,
+      TaskStrategy.@Nullable Reference referenceBatch,
       IntFunction<CompletableFuture<byte[]>> cellPartFunction) {
     this.cellPartFunction = cellPartFunction;
     this.memos = memos;
@@ -145,6 +155,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     this.plan = plan;
     layout = snapshot.weightFormat().toDistanceLayout();
     summary = IndexSummary.load(indexParts, snapshot.countCells());
+    levels = new StoredLevels(summary, plan.storedLevel());
     topLevel = summary.levels.size();
     sourceGroups = new int[topLevel + 1][];
     sourceGroups[0] =
@@ -155,6 +166,10 @@ final class LevelDataflow implements ValueFetcher.Values {
     }
     maxHedgedCount = MAX_HEDGED_VALUES_PER_NODE * node.listNodeIds().length;
     fetcher = new ValueFetcher(node, this);
+    reference =
+        referenceBatch == null
+            ? null
+            : new ReferenceRows(node, layout, snapshot.countCells(), plan, referenceBatch, fetcher);
     programs =
         new ChunkValues(
             ChunkValues.PROGRAM_LEVEL,
@@ -169,6 +184,10 @@ final class LevelDataflow implements ValueFetcher.Values {
     return fetcher;
   }
 
+  @Nullable ReferenceRows getReference() {
+    return reference;
+  }
+
   /** Stops the requests and frees the values. Allocates nothing, since the heap may be full. */
   void close() {
     fetcher.close();
@@ -179,6 +198,10 @@ final class LevelDataflow implements ValueFetcher.Values {
     groups.close();
     programs.close();
     top.close();
+    rootRows.close();
+    if (reference != null) {
+      reference.close();
+    }
   }
 
   long countSweptArcs() {
@@ -199,49 +222,88 @@ final class LevelDataflow implements ValueFetcher.Values {
   /** Returns the rows of a cell or group, with those of all sources that {@code memo} lacks. */
   CompletableFuture<InputRows> fetchRows(
       int level, int group, int from, int to, SweepMemo<?> memo) {
-    int topMember = level == CELL_LEVEL ? -1 : summary.top.findMember(level, group);
-    int parentLevel = topMember >= 0 ? topLevel : level + 1;
-    int parent = topMember >= 0 ? 0 : getGroups(parentLevel).findGroup(group);
-    int member = topMember >= 0 ? topMember : group - getGroups(parentLevel).firstMembers()[parent];
-    int width = plan.blockWidths()[parentLevel];
     return traceArrival(
         "receive rows",
         level,
-        fetchBlocks(parentLevel, parent, member, from, to)
+        fetchDifferences(level, group, from, to)
             .thenCompose(
-                values -> {
-                  InputRows rows = decodeRows(values, width, to - from);
-                  BitSet lacking = new BitSet();
-                  Arrays.stream(memo.listPendingSources(describeInputs(level, group, from, rows)))
-                      .filter(rows::lacksRows)
-                      .forEach(source -> lacking.set(source / width));
-                  int[] lackingBlocks = lacking.stream().toArray();
-                  Stream<Key> keys =
-                      Arrays.stream(lackingBlocks)
-                          .mapToObj(
-                              block ->
-                                  new Key(parentLevel, parent, from + block * width, member, true));
-                  return fetchValues(parentLevel, keys)
-                      .thenApply(fetched -> replaceValues(values, lackingBlocks, fetched));
-                })
-            .thenApply(values -> decodeRows(values, width, to - from)));
+                rows -> {
+                  int[] sources = memo.listPendingSources(describeInputs(level, group, from, rows));
+                  return addBaselines(level, group, from, rows, sources);
+                }));
   }
 
-  private static List<byte[]> replaceValues(
-      List<byte[]> values, int[] indexes, List<byte[]> replacements) {
-    List<byte[]> result = new ArrayList<>(values);
-    for (int index = 0; index < indexes.length; index++) {
-      result.set(indexes[index], replacements.get(index));
+  /** Returns the rows of a cell or group, without the baselines that their producers omit. */
+  private CompletableFuture<InputRows> fetchDifferences(int level, int group, int from, int to) {
+    return subtractsCore(level, group)
+        ? rootRows.getFuture(new Key(level, group, from, 0), _ -> pullRows(level, group, from, to))
+        : pullRows(level, group, from, to);
+  }
+
+  private CompletableFuture<InputRows> pullRows(int level, int group, int from, int to) {
+    Key parent = findParentKey(level, group, from, false);
+    return fetchBlocks(parent.level(), parent.group(), parent.output(), from, to)
+        .thenApply(
+            values ->
+                new InputRows(
+                    values.stream().map(BlockRows::decode).toList(), getWidth(parent), to - from));
+  }
+
+  /** Returns the key of the rows of a cell or group, for the block that starts at {@code source}. */
+  private Key findParentKey(int level, int group, int source, boolean needsBaseline) {
+    int topMember = level == CELL_LEVEL ? -1 : summary.top.findMember(level, group);
+    if (topMember >= 0) {
+      return new Key(topLevel, 0, source, topMember, needsBaseline);
     }
-    return result;
+    int parent = getGroups(level + 1).findGroup(group);
+    int member = group - getGroups(level + 1).firstMembers()[parent];
+    return new Key(level + 1, parent, source, member, needsBaseline);
+  }
+
+  /**
+   * Returns {@code rows} with the baselines that {@code sources} lack. The top graph is not asked
+   * for those of the reference, since it need not have searched them.
+   */
+  CompletableFuture<InputRows> addBaselines(
+      int level, int group, int from, InputRows rows, int[] sources) {
+    int width = rows.blockWidth();
+    int parentLevel = findParentKey(level, group, from, true).level();
+    BitSet lacking = new BitSet();
+    BitSet referenced = new BitSet();
+    for (int source : sources) {
+      if (rows.lacksRows(source)) {
+        long id = rows.blocks().get(source / width).baselineId();
+        boolean isReferenced = parentLevel == topLevel && reference != null && id == reference.getId();
+        (isReferenced ? referenced : lacking).set(source / width);
+      }
+    }
+    if (lacking.isEmpty() && referenced.isEmpty()) {
+      return CompletableFuture.completedFuture(rows);
+    }
+    int[] blocks = lacking.stream().toArray();
+    CompletableFuture<@Nullable InputRows> referenceRows =
+        referenced.isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : Objects.requireNonNull(reference)
+                .fetchRows(level, group, from, from + rows.sourceCount())
+                .thenApply(fetched -> fetched);
+    return fetchValues(
+            parentLevel,
+            Arrays.stream(blocks)
+                .mapToObj(block -> findParentKey(level, group, from + block * width, true)))
+        .thenCombine(
+            referenceRows,
+            (values, fetched) -> {
+              List<BlockRows> completed = new ArrayList<>(rows.blocks());
+              for (int index = 0; index < blocks.length; index++) {
+                completed.set(blocks[index], BlockRows.decode(values.get(index)));
+              }
+              return new InputRows(completed, width, rows.sourceCount(), fetched);
+            });
   }
 
   CompletableFuture<byte[]> fetchCellPart(int cell) {
     return fetcher.fetchValue(new Key(CELL_LEVEL, cell, 0, 0).pack());
-  }
-
-  private static InputRows decodeRows(List<byte[]> values, int blockWidth, int sourceCount) {
-    return new InputRows(values.stream().map(BlockRows::decode).toList(), blockWidth, sourceCount);
   }
 
   /** Returns the inputs of a cell or group for the sources of {@code rows}, from {@code from}. */
@@ -264,8 +326,7 @@ final class LevelDataflow implements ValueFetcher.Values {
    * to}.
    */
   CompletableFuture<List<byte[]>> fetchColumns(int level, int group, int from, int to) {
-    int[] firstMembers = getGroups(level).firstMembers();
-    return fetchBlocks(level, group, firstMembers[group + 1] - firstMembers[group], from, to);
+    return fetchBlocks(level, group, countMembers(level, group), from, to);
   }
 
   /** Returns each source's upward search in a cell or group; empty if it starts elsewhere. */
@@ -387,12 +448,48 @@ final class LevelDataflow implements ValueFetcher.Values {
     if (key.level() == CELL_LEVEL) {
       return encodings.getFuture(key, _ -> cellPartFunction.apply(key.group()));
     }
+    if (reference != null && key.output() >= ReferenceRows.FIRST_OUTPUT) {
+      return reference.computeValue(key);
+    }
     CompletableFuture<GroupBlock> block =
         blocks.getFuture(new Key(key.level(), key.group(), key.source(), 0), this::computeBlock);
+    if (subtractsCore(key.level(), key.group())
+        && key.output() == countMembers(key.level(), key.group())) {
+      return encodings.getFuture(
+          key,
+          _ ->
+              block.thenCombine(
+                  computeCores(key),
+                  (done, cores) ->
+                      CoreDifferences.interleaveColumns(done.getOutput(key.output()), cores)));
+    }
     return key.needsBaseline()
         ? encodings.getFuture(
             key, _ -> block.thenApply(done -> done.encodeWithBaseline(key.output())))
         : block.thenApply(done -> done.getOutput(key.output()));
+  }
+
+  /** Returns whether a group is a root that stores its core's differences from the reference. */
+  private boolean subtractsCore(int level, int group) {
+    return reference != null
+        && level > CELL_LEVEL
+        && levels.selectStorage(level, group) == BatchSweeper.Storage.CORE_AND_SEEDS;
+  }
+
+  private CompletableFuture<byte[]> computeCores(Key key) {
+    CoreDifferences differences =
+        new CoreDifferences(node, layout, plan, memos, this, Objects.requireNonNull(reference));
+    return fetchDifferences(key.level(), key.group(), key.source(), findEnd(key))
+        .thenCompose(rows -> differences.computeCores(key, rows));
+  }
+
+  private int findEnd(Key block) {
+    return Math.min(plan.sourceAddresses().length, block.source() + getWidth(block));
+  }
+
+  private int countMembers(int level, int group) {
+    int[] firstMembers = getGroups(level).firstMembers();
+    return firstMembers[group + 1] - firstMembers[group];
   }
 
   /** Adds the sweep of {@code sweptCount} of {@code sourceCount} sources to the trace. */
@@ -447,7 +544,7 @@ final class LevelDataflow implements ValueFetcher.Values {
             exit -> DistanceCodec.readDistances(new ByteReader(exit), layout.getWordCount()));
   }
 
-  private CompletableFuture<GroupIndex> loadGroup(int level, int group) {
+  CompletableFuture<GroupIndex> loadGroup(int level, int group) {
     int partIndex = summary.levels.get(level).firstPart() + group;
     Reference<GroupIndex> reference = loadedGroups.get(partIndex);
     GroupIndex loaded = reference == null ? null : reference.get();
@@ -562,7 +659,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private CompletableFuture<GroupBlock> computeBlock(Key key) {
     int level = key.level();
     int from = key.source();
-    int to = Math.min(plan.sourceAddresses().length, from + plan.blockWidths()[level]);
+    int to = findEnd(key);
     GroupBlock block =
         new GroupBlock(
             memos,
@@ -570,6 +667,7 @@ final class LevelDataflow implements ValueFetcher.Values {
             key.group(),
             listMemberParts(level, key.group()),
             level < topLevel,
+            selectStorage(key),
             from,
             to,
             layout.getWordCount());
@@ -580,14 +678,33 @@ final class LevelDataflow implements ValueFetcher.Values {
     CompletableFuture<List<UpwardSearch>> seeds = listSearches(level, key.group(), from, to);
     CompletableFuture<GroupIndex> group = loadGroup(level, key.group());
     markRunnable(key, rows);
-    return CompletableFuture.allOf(group, rows, seeds)
-        .thenCompose(
-            _ ->
-                node.submitWork(
-                    getUrgency(level),
-                    plan.computeReservation(
-                        BatchSweeper.estimateGroupBytes(group.join().program())),
-                    () -> sweepGroup(key, block, group.join(), rows.join(), seeds.join())));
+    return rows.thenCompose(
+        fetched -> {
+          long startNanos = System.nanoTime();
+          List<SweepMemo.Input> inputs = describeInputs(level, key.group(), from, fetched);
+          int[] sources = block.getMemo().listPendingSources(inputs);
+          if (sources.length == 0) {
+            // This needs neither the program nor a worker.
+            block.completeSweep(inputs, sources, BatchSweeper.StoredSweep.EMPTY);
+            recordSweep(level, 0, to - from, startNanos);
+            return CompletableFuture.completedFuture(block);
+          }
+          return CompletableFuture.allOf(group, seeds)
+              .thenCompose(
+                  _ ->
+                      node.submitWork(
+                          getUrgency(level),
+                          plan.computeReservation(
+                              BatchSweeper.estimateGroupBytes(group.join().program())),
+                          () -> sweepGroup(key, block, group.join(), fetched, seeds.join())));
+        });
+  }
+
+  /** With a reference, the sweeps store only seeds; see {@link CoreDifferences}. */
+  private BatchSweeper.Storage selectStorage(Key block) {
+    return subtractsCore(block.level(), block.group())
+        ? BatchSweeper.Storage.SEEDS
+        : levels.selectStorage(block.level(), block.group());
   }
 
   /** More cells wait for a value of a higher level. */
@@ -612,19 +729,16 @@ final class LevelDataflow implements ValueFetcher.Values {
     List<SweepMemo.Input> inputs = describeInputs(level, key.group(), key.source(), rows);
     int[] sources = block.getMemo().listPendingSources(inputs);
     sweptArcCount.add((long) group.program().inArcs().getArcCount() * sources.length);
-    BatchSweeper.Storage storage =
-        new StoredLevels(summary, plan.storedLevel()).selectStorage(level, key.group());
-    List<byte[]> swept =
-        sources.length == 0
-            ? List.of()
-            : BatchSweeper.getInstance(layout)
-                .sweepGroup(
-                    group,
-                    coreRows -> rows.loadRows(sources, coreRows),
-                    Arrays.stream(sources).mapToObj(seeds::get).toList(),
-                    storage,
-                    plan.storedLevel() > 0);
-    block.completeSweep(inputs, sources, swept, storage != BatchSweeper.Storage.NONE);
+    block.completeSweep(
+        inputs,
+        sources,
+        BatchSweeper.getInstance(layout)
+            .sweepGroup(
+                group,
+                coreRows -> rows.loadRows(sources, coreRows),
+                Arrays.stream(sources).mapToObj(seeds::get).toList(),
+                selectStorage(key),
+                plan.storedLevel() > 0));
     recordSweep(level, sources.length, seeds.size(), startNanos);
     return block;
   }
