@@ -1,5 +1,7 @@
 package io.deltaspan.control;
 
+import java.util.function.Predicate;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.StageAssignment;
@@ -44,6 +46,22 @@ public interface StageDriver {
 
   /** Returns false if {@link #planStage} would return a collective stage. Does not block. */
   default boolean mayPlanTasks(JobRecord job) {
+    return false;
+  }
+
+  /**
+   * Selects, among the complete jobs of the same kind on the ancestors of the snapshot of {@code
+   * job}, those whose details {@link #acceptsBase} should see. Does not block.
+   */
+  default Predicate<JobStatus> createBaseFilter(JobRecord job) {
+    return _ -> false;
+  }
+
+  /**
+   * Returns whether {@link #planStage} should get {@code base} as its draft's input job. The draft
+   * then also has the artifacts of that result, which the plan may add to its inputs.
+   */
+  default boolean acceptsBase(JobRecord job, JobRecord base) {
     return false;
   }
 

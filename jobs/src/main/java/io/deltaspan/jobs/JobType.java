@@ -1,5 +1,7 @@
 package io.deltaspan.jobs;
 
+import java.util.function.Predicate;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobSubmission;
@@ -73,6 +75,16 @@ public interface JobType<R extends JobSubmission> {
   }
 
   // On the leader.
+
+  /** See {@link StageDriver#createBaseFilter}. */
+  default Predicate<JobStatus> createBaseFilter(JobRecord job) {
+    return _ -> false;
+  }
+
+  /** See {@link StageDriver#acceptsBase}. */
+  default boolean acceptsBase(JobRecord job, JobRecord base) {
+    return false;
+  }
 
   /** See {@link StageDriver#planStage}. */
   default StagePlan planStage(StageContext draft) {

@@ -1,5 +1,7 @@
 package io.deltaspan.jobs;
 
+import java.util.function.Predicate;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
 import io.deltaspan.control.StageDriver;
@@ -85,6 +87,16 @@ public final class NodeStageDriver implements StageDriver {
   @Override
   public boolean mayPlanTasks(JobRecord job) {
     return types.getType(job.request()).mayPlanTasks(job);
+  }
+
+  @Override
+  public Predicate<JobStatus> createBaseFilter(JobRecord job) {
+    return types.getType(job.request()).createBaseFilter(job);
+  }
+
+  @Override
+  public boolean acceptsBase(JobRecord job, JobRecord base) {
+    return types.getType(job.request()).acceptsBase(job, base);
   }
 
   @Override

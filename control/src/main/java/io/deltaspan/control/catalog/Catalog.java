@@ -1,5 +1,9 @@
 package io.deltaspan.control.catalog;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Comparator;
+import io.deltaspan.control.model.JobKind;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
@@ -321,6 +325,33 @@ public final class Catalog implements ReplicatedState {
   /** Returns the first page of the jobs that {@code filter} selects. */
   public synchronized List<JobEntry> listJobs(JobFilter filter) {
     return jobIndex.listJobs(filter);
+  }
+
+  /**
+   * Returns the complete jobs of {@code kind} on the ancestors of {@code snapshot}: those of the
+   * nearest one first, and then the latest first.
+   */
+  public synchronized List<JobEntry> listAncestorJobs(SnapshotRecord snapshot, JobKind kind) {
+    Map<Long, Integer> depthById = new HashMap<>();
+    snapshots.listAncestorIds(snapshot).forEach(id -> depthById.put(id, depthById.size()));
+    if (depthById.isEmpty()) {
+      return List.of();
+    }
+    return jobIndex
+        .streamJobs()
+        .filter(job -> job.status().kind() == kind && job.status().state() == JobState.COMPLETE)
+        .filter(job -> depthById.containsKey(job.status().snapshotArtifactId()))
+        .toList()
+        .reversed()
+        .stream()
+        .sorted(
+            Comparator.comparingInt(
+                job -> depthById.getOrDefault(job.status().snapshotArtifactId(), 0)))
+        .toList();
+  }
+
+  public synchronized List<Long> getReferences(long artifactId) {
+    return artifacts.getReferences(artifactId);
   }
 
   public synchronized List<JobEntry> listAllJobs() {

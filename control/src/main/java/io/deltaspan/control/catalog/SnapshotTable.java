@@ -1,5 +1,7 @@
 package io.deltaspan.control.catalog;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.CommittedStage;
@@ -59,6 +61,22 @@ final class SnapshotTable {
                 .flatMap(Optional::stream)
                 .filter(snapshot -> snapshot.index() != null)
                 .max(Comparator.comparingLong(snapshot -> snapshot.load().artifactId())));
+  }
+
+  /** Returns the ids of the known ancestors of {@code derived}, the nearest first. */
+  List<Long> listAncestorIds(SnapshotRecord derived) {
+    Set<Long> ids = new LinkedHashSet<>();
+    Optional<SnapshotRecord> base = findByArtifact(derived.baseId());
+    while (base.isPresent() && ids.add(base.get().load().artifactId())) {
+      base = findByArtifact(base.get().baseId());
+    }
+    // These remain known where a deletion has broken the chain.
+    artifacts.findArtifact(derived.load().artifactId()).stream()
+        .flatMapToLong(ArtifactEntry::streamOriginIds)
+        .boxed()
+        .sorted(Comparator.reverseOrder())
+        .forEach(ids::add);
+    return List.copyOf(ids);
   }
 
   /** Returns the snapshots whose name sorts after {@code afterName}, in order. */

@@ -62,6 +62,21 @@ public record StageAssignment(
         replicaCount);
   }
 
+  public StageAssignment withInputJob(JobRecord newInputJob, List<ArtifactRecord> newArtifacts) {
+    return new StageAssignment(
+        artifactId,
+        job,
+        plan,
+        snapshot,
+        newInputJob,
+        newArtifacts,
+        movingGroups,
+        participants,
+        writableNodes,
+        readableNodes,
+        replicaCount);
+  }
+
   /** Fails with {@code UNAVAILABLE} if the node at {@code address} takes no part. */
   public NodeRecord getParticipant(String address) {
     return participants.stream()

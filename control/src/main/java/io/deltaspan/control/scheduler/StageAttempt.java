@@ -263,7 +263,8 @@ public final class StageAttempt {
             StagePlan.createStep(inputIds).withHalvingCount(backoff.halvingCount()),
             inputs.snapshot(),
             findInputJob());
-    StagePlan stage = grantMemory(draft, callDriver(() -> services.driver().planStage(draft)));
+    StageAssignment offer = BaseJobs.addBaseJob(services, draft);
+    StagePlan stage = grantMemory(offer, callDriver(() -> services.driver().planStage(offer)));
     if (stage == null) {
       deferred = true;
       return false;

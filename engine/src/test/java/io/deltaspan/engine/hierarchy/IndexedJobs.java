@@ -201,7 +201,7 @@ public record IndexedJobs(
 
     int cellCount = snapshot.layout().countCells();
     assertThat(batch.listPartIds().contains(0)).isNotEqualTo(packsCells);
-    PartSource parts = packsCells ? new PackedCells(batch, index, cellCount, storedLevel) : batch;
+    PartSource parts = packsCells ? new PackedCells(batch, index, cellCount, storedLevel, null) : batch;
     IndexedBatchReader reader =
         new IndexedBatchReader(parts, index.orientArcs(inbound), snapshot.layout());
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {

@@ -1,5 +1,10 @@
 package io.deltaspan.jobs.sssp;
 
+import java.util.stream.Stream;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
+import io.deltaspan.query.result.SsspDetail;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
@@ -32,7 +37,8 @@ public final class IndexedBatchProgram implements TaskStageProgram {
    * @param remainingCount includes the sources of this batch
    */
   public record Parameters(
-      long indexArtifactId, JsonNode wave, int remainingCount, SearchPlan plan) {}
+      long indexArtifactId, JsonNode wave, int remainingCount, SearchPlan plan,
+      @JsonInclude(JsonInclude.Include.NON_NULL) SsspDetail.@Nullable Reference reference) {}
 
   private final Parameters parameters;
   private final TaskBatchRunner<?> runner;
@@ -42,7 +48,7 @@ public final class IndexedBatchProgram implements TaskStageProgram {
     runner =
         TaskBatchRunner.decode(
             parameters.plan().method(),
-            createInput(context, parameters.indexArtifactId()),
+            createInput(context, parameters.indexArtifactId(), parameters.reference()),
             parameters.wave());
   }
 
@@ -53,31 +59,43 @@ public final class IndexedBatchProgram implements TaskStageProgram {
     TaskBatchRunner<?> runner =
         TaskBatchRunner.planBatch(
                 batch.problem(),
-                createInput(context, batch.indexArtifactId()),
+                createInput(context, batch.indexArtifactId(), null),
                 remaining,
                 batch.request().backoff())
             .orElse(null);
     if (runner == null) {
       return context.getPlan();
     }
+    SsspDetail.Reference reference =
+        runner.batch() instanceof IndexedBatchPlan indexed
+            ? ReferenceSelector.selectReference(
+                context, runner.input(), batch.indexArtifactId(), indexed, remaining.length)
+            : null;
+    List<Long> referencedIds =
+        reference == null ? List.of() : List.of(reference.artifactId(), reference.indexArtifactId());
     TaskStrategy.MemoryShares shares = runner.estimateShares();
     StagePlan plan =
         new StagePlan(
             StagePlan.Execution.TASKS,
             StagePlan.Output.RESULT,
-            context.getPlan().inputIds(),
+            Stream.concat(context.getPlan().inputIds().stream(), referencedIds.stream()).toList(),
             PackedJson.pack(
                 new Parameters(
                     batch.indexArtifactId(),
                     Json.toTree(runner.batch()),
                     remaining.length,
-                    runner.describePlan(batch.problem()))),
+                    runner.describePlan(batch.problem()), reference)),
             context.getJob().request().interactive() ? shares.peak() : shares.total());
     if (findPackedLevel(runner) == null) {
       return plan;
     }
     int cellCount = runner.input().layout().countCells();
-    return plan.withLayers(List.of(new LayerPlan(batch.indexArtifactId(), cellCount)));
+    List<LayerPlan> layers =
+        new ArrayList<>(List.of(new LayerPlan(batch.indexArtifactId(), cellCount)));
+    // The commit confirms that all blobs of a shared layer have all copies.
+    referencedIds.forEach(
+        id -> layers.add(LayerPlan.inheritLayer(ReferenceSelector.getInput(context, id), 0)));
+    return plan.withLayers(layers);
   }
 
   private static @Nullable Integer findPackedLevel(TaskBatchRunner<?> runner) {
@@ -86,11 +104,12 @@ public final class IndexedBatchProgram implements TaskStageProgram {
         : null;
   }
 
-  private static TaskStrategy.Input createInput(StageContext context, long indexArtifactId) {
+  private static TaskStrategy.Input createInput(StageContext context, long indexArtifactId, SsspDetail.@Nullable Reference reference) {
+    SnapshotLayout layout = LoadDetail.decodeLayout(context.getSnapshot());
     List<NodeRecord> nodes = context.listParticipants();
     SsspSpec.Search spec = SsspSpec.Search.decode(context.getJob());
     return new TaskStrategy.Input(
-        LoadDetail.decodeLayout(context.getSnapshot()),
+        layout,
         context.getReader().openArtifact(indexArtifactId).orientArcs(spec.inbound()),
         nodes.stream().mapToInt(NodeRecord::threadCount).sum(),
         nodes.stream()
@@ -98,7 +117,11 @@ public final class IndexedBatchProgram implements TaskStageProgram {
             .min()
             .orElseThrow(),
         nodes.stream().mapToLong(NodeRecord::memoryBytes).min().orElseThrow(),
-        Objects.requireNonNullElse(spec.targetAddresses(), new long[0]));
+        Objects.requireNonNullElse(spec.targetAddresses(), new long[0]),
+        reference == null
+            ? null
+            : ReferenceSelector.openReference(
+                context, indexArtifactId, layout.countCells(), reference));
   }
 
   /** See {@link TaskStrategy.MemoryShares#own}. */
@@ -126,6 +149,7 @@ public final class IndexedBatchProgram implements TaskStageProgram {
         parameters.indexArtifactId(),
         parameters.remainingCount(),
         false,
-        findPackedLevel(runner));
+        findPackedLevel(runner),
+        parameters.reference());
   }
 }

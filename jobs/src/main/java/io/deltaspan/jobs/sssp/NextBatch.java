@@ -70,7 +70,8 @@ record NextBatch(
       long indexArtifactId,
       int remainingCount,
       boolean sortsSources,
-      @Nullable Integer packedLevel) {
+      @Nullable Integer packedLevel,
+      SsspDetail.@Nullable Reference reference) {
     return new StageProgram.Outcome(
         new SsspDetail(
             output,
@@ -78,7 +79,8 @@ record NextBatch(
             plan.lacksIndex(),
             plan,
             sortsSources,
-            packedLevel),
+            packedLevel,
+            reference),
         output.counters(),
         output.sources().size() == remainingCount);
   }

@@ -1,5 +1,7 @@
 package io.deltaspan.jobs.sssp;
 
+import java.util.function.Predicate;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.SsspRequest;
@@ -167,6 +169,16 @@ public final class SsspJob implements JobType<SsspRequest> {
   private static List<String> resolveSourceNames(SubmissionServices services, SsspRequest request) {
     SnapshotRecord snapshot = services.control().getSnapshot(request.snapshot());
     return services.resolver().resolveVertices(snapshot, "source", listSources(request)).names();
+  }
+
+  @Override
+  public Predicate<JobStatus> createBaseFilter(JobRecord job) {
+    return ReferenceSelector.createBaseFilter(job);
+  }
+
+  @Override
+  public boolean acceptsBase(JobRecord job, JobRecord base) {
+    return ReferenceSelector.acceptsBase(job, base);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.deltaspan.query.result;
 
+import io.deltaspan.engine.hierarchy.query.PackedCells;
+import io.deltaspan.query.artifact.ArtifactReader;
+import io.deltaspan.format.PartSource;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.batch.SourceBatchOutput;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param sortsSources whether the job's batches take the sources by address, so that those of one
  *     batch are near each other. Equal in all of its batches, and false if any may use an index
  * @param packedLevel the stored level of a batch with {@code PackedCells}, and otherwise null
+ * @param reference the batch from which a packed one stores only its differences, if any
  */
 public record SsspDetail(
     SourceBatchOutput wave,
@@ -27,7 +31,23 @@ public record SsspDetail(
     boolean indexMissing,
     @Nullable SearchPlan plan,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sortsSources,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer packedLevel) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer packedLevel,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Reference reference) {
+  /** A batch of another job, with its {@code indexArtifactId} and {@code packedLevel}. */
+  public record Reference(
+      long artifactId,
+      long indexArtifactId,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer packedLevel) {
+    /** Returns the batch's parts, with one for each cell. */
+    public PartSource openParts(ArtifactReader artifacts, int cellCount) {
+      PartSource parts = artifacts.openArtifact(artifactId);
+      return packedLevel == null
+          ? parts
+          : new PackedCells(
+              parts, artifacts.openArtifact(indexArtifactId), cellCount, packedLevel, null);
+    }
+  }
+
   /** Returns the method whose reader decodes the batch. */
   public SearchMethod findMethod() {
     return plan != null

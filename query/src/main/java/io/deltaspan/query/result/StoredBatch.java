@@ -1,5 +1,6 @@
 package io.deltaspan.query.result;
 
+import io.deltaspan.engine.hierarchy.query.ReferenceBatch;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.control.model.CommittedStage;
@@ -74,14 +75,25 @@ final class StoredBatch {
     SsspDetail detail = StageOutput.decodeDetail(step, SsspDetail.class);
     sourceCount = detail.wave().sources().size();
     this.layout = layout;
+    SsspDetail.Reference reference = detail.reference();
     artifactIds =
-        Stream.of(step.artifactId(), detail.indexArtifactId()).filter(id -> id != 0).toList();
+        Stream.concat(
+                Stream.of(step.artifactId(), detail.indexArtifactId()).filter(id -> id != 0),
+                Stream.ofNullable(reference)
+                    .flatMap(each -> Stream.of(each.artifactId(), each.indexArtifactId())))
+            .toList();
+    ReferenceBatch referenceBatch =
+        reference == null
+            ? null
+            : new ReferenceBatch(
+                reference.openParts(artifacts, layout.countCells()),
+                artifacts.openArtifact(reference.indexArtifactId()).orientArcs(inbound));
     PartSource indexParts = artifacts.openArtifact(detail.indexArtifactId());
     PartSource storedParts = artifacts.openArtifact(step.artifactId());
     parts =
         detail.packedLevel() == null
             ? storedParts
-            : new PackedCells(storedParts, indexParts, layout.countCells(), detail.packedLevel());
+            : new PackedCells(storedParts, indexParts, layout.countCells(), detail.packedLevel(), referenceBatch);
     reader =
         SearchPlanner.findStrategy(detail.findMethod())
             .openReader(

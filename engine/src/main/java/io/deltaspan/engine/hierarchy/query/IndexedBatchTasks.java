@@ -1,5 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import org.jspecify.annotations.Nullable;
+import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.query.CellParts.PartEncoder;
 import io.deltaspan.format.PartSource;
@@ -46,13 +48,24 @@ public final class IndexedBatchTasks implements TaskSet {
       PartSource indexParts,
       IndexedBatchPlan plan,
       long[] targetAddresses) {
+    this(node, snapshot, indexParts, plan, targetAddresses, null);
+  }
+
+  /** Only a {@code plan} with packed cells may have a {@link ReferenceBatch reference}. */
+  public IndexedBatchTasks(
+      StageNode node,
+      SnapshotLayout snapshot,
+      PartSource indexParts,
+      IndexedBatchPlan plan,
+      long[] targetAddresses,
+      TaskStrategy.@Nullable Reference reference) {
     this.node = node;
     this.snapshot = snapshot;
 
     this.plan = plan;
     IndexSummary summary = IndexSummary.load(indexParts, snapshot.countCells());
     BatchMemos memos = new BatchMemos(indexParts, summary, plan, node.getStageId());
-    dataflow = new LevelDataflow(node, snapshot, indexParts, plan, memos, this::computeCellPart);
+    dataflow = new LevelDataflow(node, snapshot, indexParts, plan, memos, reference, this::computeCellPart);
     cells =
         new CellParts(
             node,

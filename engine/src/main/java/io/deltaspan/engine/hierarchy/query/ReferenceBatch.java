@@ -1,5 +1,9 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import java.util.Arrays;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.hierarchy.IndexSummary;
@@ -29,6 +33,44 @@ import java.util.stream.IntStream;
 public record ReferenceBatch(PartSource batchParts, PartSource indexParts) {
   /** The columns of a root's part for each source. */
   static final int ROOT_COLUMN_COUNT = 2;
+
+  /**
+   * Returns whether a batch with packed cells can use {@code candidate}, which has the same source
+   * vertices at {@code sourceAddresses}, and whether their indexes share most cells.
+   */
+  public static boolean isSuitable(
+      TaskStrategy.Input input,
+      IndexedBatchPlan plan,
+      TaskStrategy.Reference candidate,
+      long[] sourceAddresses) {
+    int cellCount = input.layout().countCells();
+    int[] changedCells =
+        Arrays.stream(candidate.changedParts()).filter(part -> part < cellCount).toArray();
+    if (2 * changedCells.length > cellCount
+        || !PackedCells.isSmallUpdate(changedCells.length, cellCount)
+        || sourceAddresses.length != plan.sourceAddresses().length) {
+      return false;
+    }
+    for (int source = 0; source < sourceAddresses.length; source++) {
+      long address = plan.sourceAddresses()[source];
+      int cell = VertexAddress.getCellIndex(address);
+      if (cell != VertexAddress.getCellIndex(sourceAddresses[source])
+          || (address != sourceAddresses[source] && Arrays.binarySearch(changedCells, cell) < 0)) {
+        return false;
+      }
+    }
+    List<IndexLevel> levels = IndexSummary.load(input.indexParts(), cellCount).levels;
+    List<IndexLevel> earlier = IndexSummary.load(candidate.indexParts(), cellCount).levels;
+    return levels.size() == earlier.size()
+        && IntStream.range(0, levels.size())
+            .allMatch(level -> hasEqualGroups(levels.get(level), earlier.get(level)))
+        && CellPreamble.readStoredLevel(candidate.batchParts(), 0) == plan.storedLevel();
+  }
+
+  private static boolean hasEqualGroups(IndexLevel left, IndexLevel right) {
+    return left.firstPart() == right.firstPart()
+        && Arrays.equals(left.groups().firstMembers(), right.groups().firstMembers());
+  }
 
   /** Returns a group of the reference, whose index has the groups of {@code levels}. */
   StoredGroup openGroup(DistanceLayout layout, StoredLevels levels, int level, int group) {
