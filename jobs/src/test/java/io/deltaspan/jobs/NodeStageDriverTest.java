@@ -137,7 +137,7 @@ class NodeStageDriverTest {
             List.of(1L, INDEX_ID),
             PackedJson.pack(
                 new IndexedBatchProgram.Parameters(
-                    INDEX_ID, Json.toTree(runner.batch()), 1, runner.describePlan(problem))),
+                    INDEX_ID, Json.toTree(runner.batch()), 1, runner.describePlan(problem), null)),
             runner.estimateShares().peak());
     try (NettyEndpoint endpoint =
         NettyEndpoint.start(

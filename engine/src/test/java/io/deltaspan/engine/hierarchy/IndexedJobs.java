@@ -83,6 +83,10 @@ public record IndexedJobs(
     return count;
   }
 
+  public IndexedJobs reverseArcs() {
+    return new IndexedJobs(graph.reverseArcs(), snapshot, index, output, !inbound);
+  }
+
   public int countLevels() {
     return IndexSummary.load(index, snapshot.layout().countCells()).levels.size();
   }
@@ -156,8 +160,7 @@ public record IndexedJobs(
       long[] sourceIds, int workerCount, long orderSeed, boolean distributed) {
     if (graph.directed() && !inbound && (orderSeed + sourceIds.length) % 2 == 0) {
       var _ =
-          new IndexedJobs(graph.reverseArcs(), snapshot, index, output, true)
-              .verifyBatch(sourceIds, workerCount, orderSeed, distributed);
+          reverseArcs().verifyBatch(sourceIds, workerCount, orderSeed, distributed);
     }
     SequentialDijkstra oracle = new SequentialDijkstra(graph);
     long[][] expected =
@@ -193,15 +196,39 @@ public record IndexedJobs(
       return WorkCounters.ZERO;
     }
     SourceBatchOutput batchOutput = job.get();
+    int cellCount = snapshot.layout().countCells();
+    assertThat(batch.listPartIds().contains(0)).isNotEqualTo(packsCells);
+    PartSource parts =
+        packsCells ? new PackedCells(batch, index, cellCount, storedLevel, null) : batch;
+    verifyStoredBatch(oracle, expected, sourceIds, parts, batchOutput);
+    IndexedBatchReader reader =
+        new IndexedBatchReader(parts, index.orientArcs(inbound), snapshot.layout());
+    for (int cellIndex = 0; cellIndex < cellCount && !distributed; cellIndex++) {
+      verifyStoredTable(reader, cellIndex, expected.length);
+    }
+    return batchOutput.counters();
+  }
+
+  /** Checks the totals and all kinds of reads of a batch that has a part for each cell. */
+  void verifyStoredBatch(long[] sourceIds, PartSource parts, SourceBatchOutput batchOutput) {
+    SequentialDijkstra oracle = new SequentialDijkstra(graph);
+    long[][] expected =
+        Arrays.stream(sourceIds).mapToObj(oracle::computeDistances).toArray(long[][]::new);
+    verifyStoredBatch(oracle, expected, sourceIds, parts, batchOutput);
+  }
+
+  private void verifyStoredBatch(
+      SequentialDijkstra oracle,
+      long[][] expected,
+      long[] sourceIds,
+      PartSource parts,
+      SourceBatchOutput batchOutput) {
     assertThat(batchOutput.sources()).hasSize(sourceIds.length);
     for (int source = 0; source < sourceIds.length; source++) {
       TestJobs.verifyTotals(
           graph.weightFormat(), batchOutput.sources().get(source), expected[source]);
     }
-
-    int cellCount = snapshot.layout().countCells();
-    assertThat(batch.listPartIds().contains(0)).isNotEqualTo(packsCells);
-    PartSource parts = packsCells ? new PackedCells(batch, index, cellCount, storedLevel, null) : batch;
+    long[] addresses = findAddresses(snapshot, oracle.getVertexIds());
     IndexedBatchReader reader =
         new IndexedBatchReader(parts, index.orientArcs(inbound), snapshot.layout());
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
@@ -211,9 +238,6 @@ public record IndexedJobs(
           cellIndex,
           addresses,
           expected);
-      if (!distributed) {
-        verifyStoredTable(reader, cellIndex, expected.length);
-      }
     }
     BatchReadAssertions.assertPartialReads(reader, index.orientArcs(inbound), snapshot, sourceIds);
     verifyRoutes(reader, parts, sourceIds, oracle.getVertexIds());
@@ -221,7 +245,6 @@ public record IndexedJobs(
     if (scale != null) {
       verifyWords(reader, scale, addresses, oracle.computeExactDistances(sourceIds[0]));
     }
-    return batchOutput.counters();
   }
 
   /** Traces the last source's routes to some hubs and other vertices. */

@@ -1,5 +1,7 @@
 package io.deltaspan.engine.hierarchy;
 
+import io.deltaspan.engine.hierarchy.WhatIfScenario.Run;
+import io.deltaspan.engine.hierarchy.WhatIfScenario.Caches;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.deltastepping.TestJobs;
@@ -25,93 +27,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A batch on a derived index reuses sweeps of its base, and stores the same bytes as without. */
 @Tag("slow")
 class SweepReuseTest {
-  /** {@code work} is the swept arcs of all sources. */
-  private record Run(List<byte[]> parts, long work) {}
-
-  /** The nodes' caches. Indexes that share a part have the same array as its {@code blob}. */
-  private static final class Caches {
-    private record Key(int nodeId, Object blob, Object kind) {}
-
-    final Map<Key, Object> values = new ConcurrentHashMap<>();
-
-    PartSource openIndex(MemoryArtifact index, int nodeId) {
-      return (PartSource)
-          Proxy.newProxyInstance(
-              PartSource.class.getClassLoader(),
-              new Class<?>[] {PartSource.class},
-              (_, method, arguments) -> {
-                if (!method.getName().matches("(find|put)Composed")) {
-                  return method.invoke(index, arguments);
-                }
-                Key key = new Key(nodeId, index.readPart((int) arguments[0]), arguments[1]);
-                return arguments.length == 2 ? values.get(key) : values.put(key, arguments[2]);
-              });
-    }
-  }
-
-  /** A base, with the sources and targets of its batches. */
-  private static final class Scenario {
-    final SplittableRandom random;
-    final TestGraph graph;
-    final ChangingGraph changing;
-    final IndexedJobs base;
-    final long[] sourceIds;
-    final long[] targetIds;
-    final long budgetBytes;
-
-    Scenario(Variant variant) {
-      random = new SplittableRandom(variant.name().hashCode());
-      budgetBytes = DerivedIndexTest.getThreeLevelBudget(variant);
-      graph = PrunedShapesTest.generateGraph("transport", 13, variant);
-      changing =
-          new ChangingGraph(graph, TestJobs.partitionGraph(graph, new PartitionOptions(0, 120)));
-      base = IndexedJobs.buildIndex(graph, changing.deriveSnapshot(), 3, budgetBytes);
-      sourceIds = graph.drawVertexIds(70, random);
-      targetIds = graph.drawVertexIds(99, random);
-    }
-
-    IndexedJobs deriveIndex(ChangingGraph changed, IndexedJobs previous) {
-      TestBuild build = new TestBuild(changed.deriveSnapshot(), 3, budgetBytes);
-      build.openLevel = random.nextInt(2, 5);
-      return build.deriveIndex(changed.buildOpenGraph(), previous);
-    }
-
-    Run runBatch(IndexedJobs jobs, Caches caches) {
-      return runBatch(jobs, caches, 1, 0);
-    }
-
-    /** {@code planSeed} selects the stored level, packed cells and the widths of the blocks. */
-    Run runBatch(IndexedJobs jobs, Caches caches, int nodeCount, int planSeed) {
-      long[] sources = TestJobs.findAddresses(jobs.snapshot(), sourceIds);
-      long[] targets = TestJobs.findAddresses(jobs.snapshot(), targetIds);
-      Arrays.sort(targets);
-      IndexedBatchPlan plan =
-          IndexedJobs.replaceStoredLevel(
-                  jobs.planBatch(sources, planSeed < 2 ? 100 : 1), planSeed % 3)
-              .withPackedCells(planSeed == 1);
-      List<IndexedBatchTasks> nodes = new ArrayList<>();
-      MemoryArtifact batch = new MemoryArtifact();
-      var _ =
-          TestTasks.runTasks(
-              nodeCount,
-              0,
-              batch,
-              node -> {
-                PartSource index = caches.openIndex(jobs.index(), node.getNodeId());
-                nodes.add(
-                    new IndexedBatchTasks(node, jobs.snapshot().layout(), index, plan, targets));
-                return nodes.getLast();
-              });
-      return new Run(
-          batch.listPartIds().stream().sorted().map(batch::readPart).toList(),
-          nodes.stream().mapToLong(IndexedBatchTasks::countWork).sum());
-    }
-  }
-
   @ParameterizedTest
   @EnumSource(Variant.class)
   void sweepsOnlyTheSourcesWhoseInputsHaveChanged(Variant variant) {
-    Scenario scenario = new Scenario(variant);
+    WhatIfScenario scenario = new WhatIfScenario(variant);
     Caches caches = new Caches();
     Run base = scenario.runBatch(scenario.base, caches);
     assertThat(scenario.runBatch(scenario.base, caches).work()).isEqualTo(base.work());
@@ -131,7 +50,7 @@ class SweepReuseTest {
   @ParameterizedTest
   @EnumSource(Variant.class)
   void storesTheSameBytesWhateverTheCachesHold(Variant variant) {
-    Scenario scenario = new Scenario(variant);
+    WhatIfScenario scenario = new WhatIfScenario(variant);
     SplittableRandom random = scenario.random;
     assertThat(scenario.base.countLevels()).isGreaterThan(2);
     List<IndexedJobs> indexes = new ArrayList<>(List.of(scenario.base));
@@ -159,7 +78,7 @@ class SweepReuseTest {
           .isEqualTo(expected.parts());
       savedWork += expected.work() - reusing.work();
       if (random.nextInt(3) == 0) {
-        caches.values.keySet().removeIf(_ -> random.nextInt(10) == 0);
+        caches.removeEntries(random, 10);
       }
     }
     assertThat(savedWork).isPositive();
@@ -170,10 +89,10 @@ class SweepReuseTest {
       value = Variant.class,
       names = {"UNDIRECTED", "EXACT_SUMS"})
   void reusesSweepsAgainAfterLosingEntries(Variant variant) {
-    Scenario scenario = new Scenario(variant);
+    WhatIfScenario scenario = new WhatIfScenario(variant);
     Caches caches = new Caches();
     long baseWork = scenario.runBatch(scenario.base, caches).work();
-    caches.values.keySet().removeIf(_ -> scenario.random.nextInt(3) == 0);
+    caches.removeEntries(scenario.random, 3);
     List<Long> works = new ArrayList<>();
     for (int cell = 0; cell < 3; cell++) {
       ChangingGraph changed = new ChangingGraph(scenario.graph, scenario.base.snapshot());

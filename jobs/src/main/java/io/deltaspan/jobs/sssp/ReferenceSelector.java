@@ -1,5 +1,6 @@
 package io.deltaspan.jobs.sssp;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobRecord;
@@ -67,13 +68,17 @@ final class ReferenceSelector {
         SsspDetail.Reference reference =
             new SsspDetail.Reference(
                 step.artifactId(), detail.indexArtifactId(), detail.packedLevel());
-        return ReferenceBatch.isSuitable(
-                input,
-                plan,
-                openReference(draft, indexArtifactId, input.layout().countCells(), reference),
-                Arrays.copyOfRange(addresses, from, to))
-            ? reference
-            : null;
+        try {
+          TaskStrategy.Reference candidate =
+              openReference(draft, indexArtifactId, input.layout().countCells(), reference);
+          long[] batchAddresses = Arrays.copyOfRange(addresses, from, to);
+          return ReferenceBatch.isSuitable(input, plan, candidate, batchAddresses)
+              ? reference
+              : null;
+        } catch (DeltaspanException _) {
+          // The base job was deleted meanwhile, or its result is not readable now.
+          return null;
+        }
       }
       from = to;
     }
