@@ -1,9 +1,8 @@
 package io.deltaspan.control;
 
-import java.util.function.Predicate;
-import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StageResult;
@@ -11,6 +10,7 @@ import io.deltaspan.control.model.Upload;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Gives jobs their meaning: it plans their stages, and runs this node's share of each. */
 public interface StageDriver {

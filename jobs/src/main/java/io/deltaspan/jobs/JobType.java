@@ -1,7 +1,5 @@
 package io.deltaspan.jobs;
 
-import java.util.function.Predicate;
-import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobSubmission;
@@ -11,6 +9,7 @@ import io.deltaspan.control.TaskProgram;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.Upload;
 import io.deltaspan.jobs.stage.StageContext;
@@ -20,6 +19,7 @@ import io.deltaspan.query.rows.ResultRows;
 import io.deltaspan.query.rows.RowSource;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,13 +1,12 @@
 package io.deltaspan.jobs;
 
-import java.util.function.Predicate;
-import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
 import io.deltaspan.control.StageDriver;
 import io.deltaspan.control.TaskProgram;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
@@ -34,6 +33,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 
 /** Passes the control plane's calls to each job's type, and starts its stages on this node. */
 public final class NodeStageDriver implements StageDriver {

@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
 import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.faults.GraphOracle;
-import io.deltaspan.faults.TemporaryCluster;
 import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -38,8 +38,14 @@ class WhatIfResultTest {
       Path targetFile = cluster.writeFile(String.join("\n", targets));
       Job baseRun = cluster.runJob("sssp", base, "--sources-file", sourceFile);
 
-      graph.edges().weights()[0] = 0;
-      Path update = cluster.writeFile("edge_id,weight\n0,0\n");
+      // The change is at a source, so that source's distances change in all cells.
+      int row =
+          IntStream.range(0, graph.edges().weights().length)
+              .filter(each -> sources.get(63).equals("" + graph.edges().sources()[each]))
+              .findFirst()
+              .orElseThrow();
+      graph.edges().weights()[row] = 0;
+      Path update = cluster.writeFile("edge_id,weight\n" + graph.edges().edgeIds()[row] + ",0\n");
       cluster
           .run("snapshot", "derive", base, "--name=what-if", "--update-weights", update)
           .requireSuccess();
@@ -49,7 +55,6 @@ class WhatIfResultTest {
       GraphOracle oracle = new GraphOracle(graph);
       assertThat(run.summary()).isEqualTo(oracle.computeSummary(sources));
       assertThat(run.summary()).isNotEqualTo(baseRun.summary());
-      assertThat(run.metrics().resultBytes()).isLessThan(baseRun.metrics().resultBytes() / 2);
       List<String> sample = sources.subList(62, 66);
       List<String> expected = oracle.listExportLines(sample);
       List<String> table = cluster.exportLines(run, "--targets-file", targetFile);
@@ -67,6 +72,13 @@ class WhatIfResultTest {
 
       cluster.run("job", "delete", baseRun.jobId()).requireSuccess();
       cluster.run("snapshot", "delete", base).requireSuccess();
+      Job fullRun =
+          cluster.runJob(
+              "sssp", "what-if", "--sources-file", sourceFile, "--targets-file", targetFile);
+      assertThat(run.metrics().resultBytes()).isLessThan(fullRun.metrics().resultBytes() * 3 / 4);
+      assertThat(cluster.exportLines(fullRun, "--targets-file", targetFile)).isEqualTo(table);
+      cluster.run("job", "delete", fullRun.jobId()).requireSuccess();
+
       List<LocalNode> nodes = cluster.getLauncher().getNodes();
       nodes.forEach(LocalNode::kill);
       nodes.subList(0, 2).forEach(node -> TemporaryCluster.deleteRecursively(getBlobs(node)));
@@ -81,7 +93,7 @@ class WhatIfResultTest {
     }
   }
 
-  /** Only the details of the remaining jobs are kept, in a blob each. */
+  /** Only the details of the remaining jobs are kept, each as one part and perhaps a manifest. */
   private static void deleteWhatIf(ProcessCluster cluster, Job run) {
     cluster.run("job", "delete", run.jobId()).requireSuccess();
     cluster.run("snapshot", "delete", "what-if").requireSuccess();
@@ -91,7 +103,8 @@ class WhatIfResultTest {
             cluster.getLauncher().getNodes().stream()
                 .flatMap(node -> ProcessCluster.listFiles(getBlobs(node)).stream())
                 .map(path -> path.getFileName().toString())
-                .allMatch(name -> name.endsWith("-0")));
+                .filter(name -> name.endsWith(".blob"))
+                .allMatch(name -> name.matches(".*-[01]\\.blob")));
   }
 
   private static Path getBlobs(LocalNode node) {
@@ -102,6 +115,6 @@ class WhatIfResultTest {
     return Arrays.stream(graph.drawVertexIds(count, random))
         .distinct()
         .mapToObj(Long::toString)
-        .collect(Collectors.toList());
+        .toList();
   }
 }

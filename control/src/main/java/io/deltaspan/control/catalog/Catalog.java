@@ -1,9 +1,5 @@
 package io.deltaspan.control.catalog;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Comparator;
-import io.deltaspan.control.model.JobKind;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
@@ -15,6 +11,7 @@ import io.deltaspan.consensus.ReplicatedState;
 import io.deltaspan.control.legacy.UncertainPeriods;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobFilter;
+import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
@@ -26,7 +23,10 @@ import io.deltaspan.storage.PlacementTable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;

@@ -1,16 +1,16 @@
 package io.deltaspan.control.catalog;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.SnapshotRecord;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -61,7 +61,8 @@ final class BaseJobs {
       ids.addAll(catalog.getReferences(step.artifactId()));
     }
     draft.plan().inputIds().forEach(ids::remove);
-    return Stream.concat(draft.artifacts().stream(), catalog.getArtifacts(List.copyOf(ids)).stream())
+    return Stream.concat(
+            draft.artifacts().stream(), catalog.getArtifacts(List.copyOf(ids)).stream())
         .toList();
   }
 }

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.strategy;
 
-import org.jspecify.annotations.Nullable;
 import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.format.PartSource;
@@ -9,6 +8,7 @@ import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskSet;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A strategy whose batch is a task stage on the index.
@@ -39,7 +39,14 @@ public interface TaskStrategy<P> extends SearchStrategy {
         long workerMemoryBytes,
         long nodeMemoryBytes,
         long[] targetAddresses) {
-      this(layout, indexParts, workerCount, workerMemoryBytes, nodeMemoryBytes, targetAddresses, null);
+      this(
+          layout,
+          indexParts,
+          workerCount,
+          workerMemoryBytes,
+          nodeMemoryBytes,
+          targetAddresses,
+          null);
     }
   }
 

@@ -159,8 +159,7 @@ public record IndexedJobs(
   public WorkCounters verifyBatch(
       long[] sourceIds, int workerCount, long orderSeed, boolean distributed) {
     if (graph.directed() && !inbound && (orderSeed + sourceIds.length) % 2 == 0) {
-      var _ =
-          reverseArcs().verifyBatch(sourceIds, workerCount, orderSeed, distributed);
+      var _ = reverseArcs().verifyBatch(sourceIds, workerCount, orderSeed, distributed);
     }
     SequentialDijkstra oracle = new SequentialDijkstra(graph);
     long[][] expected =

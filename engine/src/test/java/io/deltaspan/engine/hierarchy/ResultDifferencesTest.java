@@ -96,7 +96,8 @@ class ResultDifferencesTest {
     Run run = runWhatIf(scenario, derived, caches, 2, reference);
 
     Run full =
-        scenario.runBatch(derived, new Caches(), NODE_COUNT, planPacked(scenario, derived, 2), null);
+        scenario.runBatch(
+            derived, new Caches(), NODE_COUNT, planPacked(scenario, derived, 2), null);
     assertThat(run.output().sources()).isEqualTo(full.output().sources());
     assertThat(run.countBytes()).isLessThan(full.countBytes() / 2);
     assertThat(run.work()).isLessThan(full.work() / 2);

@@ -1,25 +1,14 @@
 package io.deltaspan.engine.hierarchy;
 
-import io.deltaspan.engine.hierarchy.WhatIfScenario.Run;
-import io.deltaspan.engine.hierarchy.WhatIfScenario.Caches;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.hierarchy.PrunedShapesTest.Variant;
-import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
-import io.deltaspan.engine.hierarchy.query.IndexedBatchTasks;
-import io.deltaspan.format.PartSource;
-import io.deltaspan.ingest.partition.PartitionOptions;
-import io.deltaspan.testing.MemoryArtifact;
-import io.deltaspan.testing.TestGraph;
-import io.deltaspan.testing.TestTasks;
-import java.lang.reflect.Proxy;
+import io.deltaspan.engine.hierarchy.WhatIfScenario.Caches;
+import io.deltaspan.engine.hierarchy.WhatIfScenario.Run;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

@@ -180,7 +180,8 @@ final class WhatIfScenario {
   private static int[] listChangedParts(MemoryArtifact index, MemoryArtifact base) {
     return index.listPartIds().stream()
         .filter(
-            part -> !base.listPartIds().contains(part) || index.readPart(part) != base.readPart(part))
+            part ->
+                !base.listPartIds().contains(part) || index.readPart(part) != base.readPart(part))
         .mapToInt(part -> part)
         .sorted()
         .toArray();

@@ -1,10 +1,6 @@
 package io.deltaspan.jobs.sssp;
 
-import java.util.stream.Stream;
-import io.deltaspan.format.snapshot.SnapshotLayout;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.ArrayList;
-import io.deltaspan.query.result.SsspDetail;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
@@ -16,16 +12,20 @@ import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
 import io.deltaspan.engine.plan.TaskBatchRunner;
 import io.deltaspan.engine.strategy.SearchPlan;
 import io.deltaspan.engine.strategy.TaskStrategy;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageProgram;
 import io.deltaspan.jobs.stage.TaskStageProgram;
 import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.query.result.SsspDetail;
 import io.deltaspan.query.result.SsspSpec;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.runtime.WorkCounters;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the next batch of a job's sources with the index, as a task stage. */
@@ -37,7 +37,10 @@ public final class IndexedBatchProgram implements TaskStageProgram {
    * @param remainingCount includes the sources of this batch
    */
   public record Parameters(
-      long indexArtifactId, JsonNode wave, int remainingCount, SearchPlan plan,
+      long indexArtifactId,
+      JsonNode wave,
+      int remainingCount,
+      SearchPlan plan,
       @JsonInclude(JsonInclude.Include.NON_NULL) SsspDetail.@Nullable Reference reference) {}
 
   private final Parameters parameters;
@@ -72,7 +75,9 @@ public final class IndexedBatchProgram implements TaskStageProgram {
                 context, runner.input(), batch.indexArtifactId(), indexed, remaining.length)
             : null;
     List<Long> referencedIds =
-        reference == null ? List.of() : List.of(reference.artifactId(), reference.indexArtifactId());
+        reference == null
+            ? List.of()
+            : List.of(reference.artifactId(), reference.indexArtifactId());
     TaskStrategy.MemoryShares shares = runner.estimateShares();
     StagePlan plan =
         new StagePlan(
@@ -84,7 +89,8 @@ public final class IndexedBatchProgram implements TaskStageProgram {
                     batch.indexArtifactId(),
                     Json.toTree(runner.batch()),
                     remaining.length,
-                    runner.describePlan(batch.problem()), reference)),
+                    runner.describePlan(batch.problem()),
+                    reference)),
             context.getJob().request().interactive() ? shares.peak() : shares.total());
     if (findPackedLevel(runner) == null) {
       return plan;
@@ -104,7 +110,8 @@ public final class IndexedBatchProgram implements TaskStageProgram {
         : null;
   }
 
-  private static TaskStrategy.Input createInput(StageContext context, long indexArtifactId, SsspDetail.@Nullable Reference reference) {
+  private static TaskStrategy.Input createInput(
+      StageContext context, long indexArtifactId, SsspDetail.@Nullable Reference reference) {
     SnapshotLayout layout = LoadDetail.decodeLayout(context.getSnapshot());
     List<NodeRecord> nodes = context.listParticipants();
     SsspSpec.Search spec = SsspSpec.Search.decode(context.getJob());

@@ -58,6 +58,7 @@ public final class SsspProgram implements StageProgram {
         batch.indexArtifactId(),
         batch.request().sourceAddresses().length,
         batch.sortsSources(),
-        null, null);
+        null,
+        null);
   }
 }

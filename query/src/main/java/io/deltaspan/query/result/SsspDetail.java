@@ -1,15 +1,15 @@
 package io.deltaspan.query.result;
 
-import io.deltaspan.engine.hierarchy.query.PackedCells;
-import io.deltaspan.query.artifact.ArtifactReader;
-import io.deltaspan.format.PartSource;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.deltastepping.multisource.MultiSourceSearch;
+import io.deltaspan.engine.hierarchy.query.PackedCells;
 import io.deltaspan.engine.strategy.SearchMethod;
 import io.deltaspan.engine.strategy.SearchPlan;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.query.artifact.ArtifactReader;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.deltaspan.query.result;
 
-import io.deltaspan.engine.hierarchy.query.ReferenceBatch;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
 import io.deltaspan.engine.hierarchy.query.PackedCells;
+import io.deltaspan.engine.hierarchy.query.ReferenceBatch;
 import io.deltaspan.engine.hierarchy.query.SweepCache;
 import io.deltaspan.engine.plan.SearchPlanner;
 import io.deltaspan.engine.strategy.BatchReader;
@@ -93,7 +93,8 @@ final class StoredBatch {
     parts =
         detail.packedLevel() == null
             ? storedParts
-            : new PackedCells(storedParts, indexParts, layout.countCells(), detail.packedLevel(), referenceBatch);
+            : new PackedCells(
+                storedParts, indexParts, layout.countCells(), detail.packedLevel(), referenceBatch);
     reader =
         SearchPlanner.findStrategy(detail.findMethod())
             .openReader(

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import java.util.stream.Stream;
 import static io.deltaspan.engine.hierarchy.query.LevelDataflow.CELL_LEVEL;
 
 import io.deltaspan.engine.hierarchy.IndexSummary;
@@ -12,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +50,7 @@ final class BatchMemos {
   private record BaselineKey(int batchHash, int from, int to)
       implements PartSource.DerivedKey<RowBaseline> {}
 
-  private record GroupKey(
-      int batchHash, int from, int to, boolean isStored, boolean prunesSeeds)
+  private record GroupKey(int batchHash, int from, int to, boolean isStored, boolean prunesSeeds)
       implements PartSource.DerivedKey<GroupMemo> {}
 
   private record EqualInputsKey(int batchHash, int from, int to, long referenceId)
@@ -141,8 +140,7 @@ final class BatchMemos {
 
   private GroupKey createGroupKey(int level, int group, int from, int to) {
     StoredLevels levels = new StoredLevels(summary, plan.storedLevel());
-    return new GroupKey(
-        batchHash, from, to, levels.hasParts(level, group), plan.storedLevel() > 0);
+    return new GroupKey(batchHash, from, to, levels.hasParts(level, group), plan.storedLevel() > 0);
   }
 
   /** Returns the inputs of a group whose rows are known to equal those of a reference. */

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import org.jspecify.annotations.Nullable;
 import static io.deltaspan.engine.hierarchy.query.LevelDataflow.CELL_LEVEL;
 
 import io.deltaspan.engine.hierarchy.build.EntryCompiler;
@@ -13,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the parts of one batch's cells on one node, from the rows of its dataflow. */
 final class CellParts {

@@ -33,7 +33,8 @@ record CoreDifferences(
     int from = key.source();
     int to = from + differences.sourceCount();
     List<SweepMemo.Input> inputs = dataflow.describeInputs(level, key.group(), from, differences);
-    SweepMemo<Boolean> memo = memos.loadEqualInputs(level, key.group(), from, to, reference.getId());
+    SweepMemo<Boolean> memo =
+        memos.loadEqualInputs(level, key.group(), from, to, reference.getId());
     int[] sources =
         Arrays.stream(memo.listPendingSources(inputs))
             .filter(source -> inputs.get(source).baselineId() != reference.getId())

@@ -1,9 +1,9 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import java.util.BitSet;
 import io.deltaspan.format.DistanceLayout;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.BitSet;
 
 /**
  * The distances of a block of sources, with one row per vertex. That is the order of a sweep's

@@ -1,10 +1,10 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import io.deltaspan.engine.hierarchy.query.BatchSweeper.Storage;
-import io.deltaspan.engine.hierarchy.query.BatchMemos.GroupColumns;
 import static io.deltaspan.engine.hierarchy.query.BlockRows.NO_BASELINE;
 
+import io.deltaspan.engine.hierarchy.query.BatchMemos.GroupColumns;
 import io.deltaspan.engine.hierarchy.query.BatchMemos.GroupMemo;
+import io.deltaspan.engine.hierarchy.query.BatchSweeper.Storage;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.result.SourceBatchPart.ColumnReference;
 import java.util.ArrayList;
@@ -87,8 +87,7 @@ final class GroupBlock {
    * @param sources the pending ones of {@link #getMemo} for {@code inputs}
    * @param swept the result of {@link BatchSweeper#sweepGroup} for them
    */
-  void completeSweep(
-      List<SweepMemo.Input> inputs, int[] sources, BatchSweeper.StoredSweep swept) {
+  void completeSweep(List<SweepMemo.Input> inputs, int[] sources, BatchSweeper.StoredSweep swept) {
     List<Long> earlierIds = listBaselineIds();
     BitSet changedSources = addMembers(sources, swept.memberRows());
     List<GroupColumns> columns = new ArrayList<>();

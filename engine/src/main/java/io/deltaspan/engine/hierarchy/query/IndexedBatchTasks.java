@@ -1,9 +1,8 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import org.jspecify.annotations.Nullable;
-import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.query.CellParts.PartEncoder;
+import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes and stores one batch of sources with an index, as one task stage. A task either sweeps
@@ -65,7 +65,9 @@ public final class IndexedBatchTasks implements TaskSet {
     this.plan = plan;
     IndexSummary summary = IndexSummary.load(indexParts, snapshot.countCells());
     BatchMemos memos = new BatchMemos(indexParts, summary, plan, node.getStageId());
-    dataflow = new LevelDataflow(node, snapshot, indexParts, plan, memos, reference, this::computeCellPart);
+    dataflow =
+        new LevelDataflow(
+            node, snapshot, indexParts, plan, memos, reference, this::computeCellPart);
     cells =
         new CellParts(
             node,

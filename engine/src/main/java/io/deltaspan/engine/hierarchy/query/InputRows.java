@@ -1,12 +1,12 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one cell or group for {@code sourceCount} consecutive sources.

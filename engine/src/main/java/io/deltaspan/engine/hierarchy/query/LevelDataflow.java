@@ -1,14 +1,12 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.TopGroups;
+import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.CellGroups;
@@ -27,6 +25,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +35,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything of a batch above the cells, as values that nodes pull from each other
@@ -249,7 +249,9 @@ final class LevelDataflow implements ValueFetcher.Values {
                     values.stream().map(BlockRows::decode).toList(), getWidth(parent), to - from));
   }
 
-  /** Returns the key of the rows of a cell or group, for the block that starts at {@code source}. */
+  /**
+   * Returns the key of the rows of a cell or group, for the block that starts at {@code source}.
+   */
   private Key findParentKey(int level, int group, int source, boolean needsBaseline) {
     int topMember = level == CELL_LEVEL ? -1 : summary.top.findMember(level, group);
     if (topMember >= 0) {
@@ -273,7 +275,8 @@ final class LevelDataflow implements ValueFetcher.Values {
     for (int source : sources) {
       if (rows.lacksRows(source)) {
         long id = rows.blocks().get(source / width).baselineId();
-        boolean isReferenced = parentLevel == topLevel && reference != null && id == reference.getId();
+        boolean isReferenced =
+            parentLevel == topLevel && reference != null && id == reference.getId();
         (isReferenced ? referenced : lacking).set(source / width);
       }
     }

@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * @param reference the batch from which this one stores only its differences, if any
  */
 public record PackedCells(
-    PartSource batchParts, PartSource indexParts, int cellCount, int storedLevel, @Nullable ReferenceBatch reference)
+    PartSource batchParts,
+    PartSource indexParts,
+    int cellCount,
+    int storedLevel,
+    @Nullable ReferenceBatch reference)
     implements PartSource {
   /** Bounds the tables of all cells, which may be in one group. */
   private static final long MAX_TABLE_BYTES = SourceBatchPart.MAX_BYTES / 2;
@@ -49,7 +53,8 @@ public record PackedCells(
   }
 
   public static boolean isSmallUpdate(int updatedCellCount, int cellCount) {
-    return updatedCellCount <= Math.max(SMALL_UPDATE_CELL_COUNT, MAX_UPDATED_CELL_SHARE * cellCount);
+    return updatedCellCount
+        <= Math.max(SMALL_UPDATE_CELL_COUNT, MAX_UPDATED_CELL_SHARE * cellCount);
   }
 
   /** Returns the preamble for the parts of a group's cells. It omits their trailers. */

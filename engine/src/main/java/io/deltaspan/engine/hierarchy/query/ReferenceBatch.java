@@ -1,17 +1,17 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import io.deltaspan.engine.hierarchy.IndexLevel;
-import java.util.Arrays;
-import io.deltaspan.format.snapshot.VertexAddress;
-import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.result.SourceBatchPart.ColumnReference;
+import io.deltaspan.format.snapshot.VertexAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -95,7 +95,10 @@ public record ReferenceBatch(PartSource batchParts, PartSource indexParts) {
             .toArray();
     byte[] preamble = SourceBatchPart.readPreamble(part);
     return SourceBatchPart.joinColumns(
-        new ByteWriter().putPackedInts(sources).putBytes(preamble, 0, preamble.length).toByteArray(),
+        new ByteWriter()
+            .putPackedInts(sources)
+            .putBytes(preamble, 0, preamble.length)
+            .toByteArray(),
         IntStream.of(sources).mapToObj(source -> new ColumnReference(part, source)).toList(),
         SourceBatchPart.readTrailer(part));
   }

@@ -88,7 +88,12 @@ public final class ReplicatedTopStrategy extends IndexStrategy
   @Override
   public TaskSet createTasks(StageNode node, Input input, IndexedBatchPlan batch) {
     return new IndexedBatchTasks(
-        node, input.layout(), input.indexParts(), batch, input.targetAddresses(), input.reference());
+        node,
+        input.layout(),
+        input.indexParts(),
+        batch,
+        input.targetAddresses(),
+        input.reference());
   }
 
   @Override

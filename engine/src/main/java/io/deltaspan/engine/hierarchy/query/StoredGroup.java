@@ -1,8 +1,5 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import java.util.Objects;
-import io.deltaspan.format.result.SourceBatchPart;
-import java.util.function.Function;
 import static io.deltaspan.engine.hierarchy.query.DistanceRows.BLOCK_WIDTH;
 
 import io.deltaspan.engine.hierarchy.GroupIndex;
@@ -12,10 +9,13 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.DistanceChecksum;
+import io.deltaspan.format.result.SourceBatchPart;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +97,8 @@ record StoredGroup(
       return null;
     }
     int parentIndex = getIndexLevel(level + 1).groups().findGroup(groupIndex);
-    return new StoredGroup(layout, batchParts, indexParts, reference, levels, level + 1, parentIndex);
+    return new StoredGroup(
+        layout, batchParts, indexParts, reference, levels, level + 1, parentIndex);
   }
 
   /** Returns the index in this group of a cell, or of a group of the level below. */

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import java.util.function.Predicate;
 import static io.deltaspan.engine.hierarchy.query.BlockRows.NO_BASELINE;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Function;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.engine.strategy.DistanceBlock;
@@ -10,7 +7,10 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Computes the distances from many sources to targets in the cells of one group, by {@link
