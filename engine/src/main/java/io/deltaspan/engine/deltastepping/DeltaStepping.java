@@ -67,6 +67,8 @@ public final class DeltaStepping {
     long busiestWork = 0;
     long totalWork = 0;
     long reachedArcCount = 0;
+    // By position, the reached share of the arcs of an unfinished search.
+    double[] reachedShares = new double[windowSize];
     SuperstepReport next = new SuperstepReport(windowSize);
     long lastBusiestWork = 0;
     for (int finishedCount = 0, endCount = searchCount; finishedCount < endCount; ) {
@@ -90,11 +92,14 @@ public final class DeltaStepping {
           schedules[position] = new BucketSchedule(format, options, table.getBucketLimits());
         }
         reachedArcCount += report.getReachedArcCount(position);
+        double addedShare = report.getReachedArcCount(position) / Math.max(1.0, (double) arcCount);
+        reachedShares[position] = Math.min(1, reachedShares[position] + addedShare);
       }
       for (;
           finishedCount < endCount && schedules[finishedCount % windowSize].isFinished();
           finishedCount++) {
         endCount = finishListener.applyAsInt(finishedCount);
+        reachedShares[finishedCount % windowSize] = 0;
         if (finishedCount + windowSize < endCount) {
           schedules[finishedCount % windowSize] =
               new BucketSchedule(format, options, table.getBucketLimits());
@@ -104,8 +109,8 @@ public final class DeltaStepping {
       busiestWork += report.getPreviousBusiestWork();
       lastBusiestWork = report.getBusiestWork();
       totalWork += report.getTotalWork();
-      double reachedCount = reachedArcCount / Math.max(1.0, (double) arcCount);
-      progressListener.accept(Math.min(1, Math.max(finishedCount, reachedCount) / searchCount));
+      double reachedCount = finishedCount + Arrays.stream(reachedShares).sum();
+      progressListener.accept(Math.min(1, reachedCount / searchCount));
     }
     return WorkCounters.ofWork(busiestWork + lastBusiestWork, totalWork, exchange.getWorkerCount())
         .withRelaxations(totalWork, reachedArcCount);

@@ -194,7 +194,7 @@ public final class LandmarkStrategy extends PlainStrategy {
         new MultiSourceBatch(
             worker,
             request,
-            rows,
+            MultiSourceSearch.getPreferredLaneCount(rows),
             fixedBytes
                 + slotCount * CellSavings.BYTES_PER_SLOT
                 + MultiSourceBatch.estimateEncoderBytes(rows.findLargestCell(), 1),
@@ -220,7 +220,7 @@ public final class LandmarkStrategy extends PlainStrategy {
             ceiling,
             format);
     return batch
-        .runSearch(search, encoder::appendBlock, writer)
+        .runSearch(search, encoder::appendBlock, writer, System.nanoTime())
         .map(output -> output.addCounters(setupWork));
   }
 

@@ -34,7 +34,7 @@ public final class MultiSourceBatch {
   /** The memory of the blocks and the columns, and the most that the blocks take of it. */
   private final long freeBytes;
 
-  private final long maxWindowBytes;
+  final long maxWindowBytes;
 
   /** An upper bound on what one block adds to one part. */
   private final long blockPartBytes;
@@ -45,14 +45,14 @@ public final class MultiSourceBatch {
    * Collective: divides the memory between the window and the stored columns, which get at most
    * half, and what the window leaves.
    *
-   * @param fixedBytes the memory of {@code graph} and of the encoder
+   * @param fixedBytes the memory of the graph and of the encoder
    * @param columnLengths the most stored words per source of each of this worker's cells
    * @param isOrdered whether the lanes will have the order of the request's sources
    */
   public MultiSourceBatch(
       Worker worker,
       SourceBatchRequest request,
-      MultiSourceGraph graph,
+      int laneCount,
       long fixedBytes,
       int[] columnLengths,
       double nanosPerSource,
@@ -61,7 +61,7 @@ public final class MultiSourceBatch {
     long columnBytes =
         Arrays.stream(columnLengths).mapToLong(SourceBatchPart::getMaxColumnBytes).sum();
     int largestLength = Arrays.stream(columnLengths).max().orElse(0);
-    laneCount = MultiSourceSearch.getPreferredLaneCount(graph);
+    this.laneCount = laneCount;
     blockPartBytes = laneCount * SourceBatchPart.getMaxColumnBytes(largestLength);
     freeBytes = (long) (MEMORY_SHARE * (double) (worker.getMemoryBudgetBytes() - fixedBytes));
     // The columns of sources beyond a batch's time would take the memory of a block.
@@ -106,16 +106,23 @@ public final class MultiSourceBatch {
    * finishes. Returns empty if it gives up. The counters lack the traffic.
    *
    * @param encoder adds a block's columns to {@code writer}
+   * @param batchStartNanos the {@link System#nanoTime} before the graph was built
    */
   public Optional<SourceBatchOutput> runSearch(
-      MultiSourceSearch search, Consumer<SourceBlock> encoder, PlainBatchWriter writer) {
+      MultiSourceSearch search,
+      Consumer<SourceBlock> encoder,
+      PlainBatchWriter writer,
+      long batchStartNanos) {
     long startNanos = System.nanoTime();
     if (isMeasured) {
       search.setLimiter(
-          (finishedCount, startedCount, searchedShare, windowBytes) -> {
+          (finishedCount, startedCount, searchedCount, windowBytes) -> {
             long timeLimit =
                 findTimeLimit(
-                    startedCount, searchedShare * maxWidth, System.nanoTime() - startNanos);
+                    startedCount,
+                    searchedCount,
+                    startNanos - batchStartNanos,
+                    System.nanoTime() - startNanos);
             long sizeLimit = findSizeLimit(writer, finishedCount, freeBytes - windowBytes);
             return Reductions.minValue(worker.getExchange(), Math.min(timeLimit, sizeLimit));
           });
@@ -126,9 +133,11 @@ public final class MultiSourceBatch {
   }
 
   /** Returns the sources that fit a batch's time. Those that have started are always finished. */
-  static long findTimeLimit(int startedCount, double searchedCount, long elapsedNanos) {
+  static long findTimeLimit(
+      int startedCount, double searchedCount, long setupNanos, long searchNanos) {
     return Math.max(
-        startedCount, (long) (searchedCount * BatchSizer.MAX_NANOS / (1 + elapsedNanos)));
+        startedCount,
+        (long) (searchedCount * (BatchSizer.MAX_NANOS - (double) setupNanos) / (1 + searchNanos)));
   }
 
   /** Returns the sources whose columns fit, if later ones are as large as the finished ones. */

@@ -17,7 +17,7 @@ final class MultiSourceBlock {
 
   final MultiSourceGraph graph;
   final RowStore store;
-  final RowQueue queue;
+  final ScanQueue queue;
 
   /** The arcs that each tile may still scan in this superstep. */
   final long[] tileBudgets;
@@ -59,21 +59,11 @@ final class MultiSourceBlock {
                 >= (long) MIN_LONG_ROW_LENGTH * graph.tailCount;
     this.graph = graph;
     store = RowStore.create(format, graph.rowCount + SCRATCH_ROW_COUNT);
-    queue = new RowQueue(graph.tailCount);
+    queue =
+        graph.innerArcs == null
+            ? new RowQueue(graph.tailCount)
+            : new GroupQueue(graph.tailCount, graph.innerArcs.firstRow);
     tileBudgets = new long[queue.tileMinima.length];
-  }
-
-  static long estimateBytes(MultiSourceGraph graph, RowFormat format) {
-    return (graph.totals.maxRowCount() + SCRATCH_ROW_COUNT)
-        * (format.countRowBytes() + RowQueue.BYTES_PER_ROW);
-  }
-
-  /**
-   * Returns the memory of the copy of a cell that {@link SourceBlock#visitColumns} makes. Rows with
-   * potentials are encoded without it.
-   */
-  static long estimateVisitBytes(MultiSourceGraph graph, RowFormat format) {
-    return graph.hasPotentials() ? 0 : graph.totals.maxCellSize() * format.countRowBytes();
   }
 
   /** Prepares the block for new sources. */
@@ -91,10 +81,7 @@ final class MultiSourceBlock {
     long[] distance = new long[1];
     for (int row = 0; row < graph.rowCount; row++) {
       long lanes = narrow.findLanesBelow(row, saturation);
-      long maxWeight =
-          lanes == 0
-              ? 0
-              : Math.max(graph.localArcs.findMaxWeight(row), graph.cutArcs.findMaxWeight(row));
+      long maxWeight = lanes == 0 ? 0 : graph.findWeightBound(row);
       for (long rest = lanes; rest != 0; rest &= rest - 1) {
         int lane = Long.numberOfTrailingZeros(rest);
         distance[0] = narrow.getKey(row, lane);
@@ -166,7 +153,6 @@ final class MultiSourceBlock {
         store.blendPriorities(list, count);
       }
       count = graph.hasPotentials() ? addPotentials(list, count) : count;
-      prefetchSink += prefetchPairs(queue.states, list, count);
       queue.addRows(list, count);
     }
     list.size = 0;
@@ -177,7 +163,7 @@ final class MultiSourceBlock {
    */
   private int addPotentials(RelaxationList list, int count) {
     long[] potentials = graph.potentials;
-    prefetchSink += prefetchPairs(potentials, list, count);
+    prefetchSink += list.prefetchPairs(potentials, count);
     int keptCount = 0;
     for (int index = 0; index < count; index++) {
       int row = list.heads[index];
@@ -188,17 +174,6 @@ final class MultiSourceBlock {
       keptCount += (int) ((potentials[2 * row + 1] - (ceiling - value)) >>> 63);
     }
     return keptCount;
-  }
-
-  /**
-   * Loads the pair of each improved row into the cache, and returns a value that depends on them.
-   */
-  private static long prefetchPairs(long[] pairs, RelaxationList list, int count) {
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += pairs[2 * list.heads[index]];
-    }
-    return sum;
   }
 
   /** Returns the weight from which the arcs of {@code row} improve no lane that has changed. */

@@ -1,9 +1,13 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
 import static io.deltaspan.engine.deltastepping.multisource.RowNumbering.TILE_LENGTH;
+import static io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs.GROUP_BITS;
+import static io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs.GROUP_LENGTH;
 
+import io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs;
 import io.deltaspan.engine.graph.GhostValues;
 import io.deltaspan.engine.graph.SearchGraph;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
@@ -14,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +48,24 @@ public final class MultiSourceGraph {
       long maxArcCount,
       long rowCount) {}
 
+  /** What a search orders: rows, rows with their potentials, or groups. Equal on all workers. */
+  enum Kind {
+    ROWS,
+    POTENTIALS,
+    GROUPS
+  }
+
   /** {@code seedRowFinder} implements {@link #findSeedRow}. */
   record Rows(int count, Int2ObjectMap<int[]> rowsOfCell, IntBinaryOperator seedRowFinder) {}
+
+  /** With a smaller share of inner arcs, a visit of a group scans too few rows. */
+  private static final double MIN_INNER_SHARE = 0.5;
+
+  /** A scan of an ordered row costs as much as this many scans in groups. */
+  private static final int GROUP_SCANS_PER_ROW_SCAN = 3;
+
+  /** A vertex's row, its target row, and the start of each kind of its arcs. */
+  private static final long BUILD_BYTES_PER_VERTEX = 24;
 
   public final int rowCount;
 
@@ -56,6 +77,12 @@ public final class MultiSourceGraph {
 
   /** The arcs to rows of other workers. */
   final RowArcs cutArcs;
+
+  /** The arcs that {@link #localArcs} lacks, if the rows are searched in groups. */
+  final @Nullable GroupArcs innerArcs;
+
+  /** Per group: a bit for each row that has {@link #localArcs}, and then for {@link #cutArcs}. */
+  final long[] outerRows;
 
   /** Per tile, the arcs that leave it. */
   final int[] crossingCounts;
@@ -91,6 +118,13 @@ public final class MultiSourceGraph {
     cutArcs = arcs.cut();
     crossingCounts = arcs.crossingCounts();
     tailCount = localArcs.starts.length - 2;
+    innerArcs = arcs.inner();
+    outerRows = new long[innerArcs == null ? 0 : 2 * Math.ceilDiv(tailCount, GROUP_LENGTH)];
+    for (int row = 0; innerArcs != null && row < tailCount; row++) {
+      int word = 2 * (row >>> GROUP_BITS);
+      outerRows[word] |= (long) Integer.signum(localArcs.countArcs(row, row + 1)) << row;
+      outerRows[word + 1] |= (long) Integer.signum(cutArcs.countArcs(row, row + 1)) << row;
+    }
     if (hasPotentials()) {
       localArcs.sortRows();
       for (int row = 0; row < tailCount; row++) {
@@ -131,8 +165,46 @@ public final class MultiSourceGraph {
       List<SearchGraph> graphs,
       int wordCount,
       @Nullable Map<Integer, long[]> potentialsOfCell) {
+    RowNumbering numbering = new RowNumbering(exchange, graphs, potentialsOfCell, false);
+    return build(exchange, rankOfCell, graphs, wordCount, potentialsOfCell, numbering, false);
+  }
+
+  /**
+   * Collective: returns the graph of a snapshot's cells, or empty on all workers if one would need
+   * more than {@code budgetBytes} with its {@code cells}. The rows are searched in groups if the
+   * sums are fixed-point numbers and most arcs stay in their group.
+   */
+  static Optional<MultiSourceGraph> buildForSnapshot(
+      Exchange exchange,
+      int[] rankOfCell,
+      List<SearchGraph> cells,
+      DistanceLayout layout,
+      long budgetBytes) {
+    RowNumbering numbering = new RowNumbering(exchange, cells, null, layout.isFixedPoint());
+    long arcCount = cells.stream().mapToLong(SearchGraph::getArcCount).sum();
+    long[] counts =
+        exchange.allReduce(new long[] {numbering.innerArcCount, arcCount}, Exchange.Reducer.SUM);
+    boolean hasGroups = (double) counts[0] > MIN_INNER_SHARE * (double) counts[1];
+    long neededBytes =
+        hasGroups
+            ? estimateGroupBuildBytes(
+                cells, numbering.innerArcCount, arcCount - numbering.innerArcCount)
+            : estimateBuildBytes(cells);
+    return Reductions.minValue(exchange, budgetBytes - neededBytes) < 0
+        ? Optional.empty()
+        : Optional.of(
+            build(exchange, rankOfCell, cells, layout.getWordCount(), null, numbering, hasGroups));
+  }
+
+  private static MultiSourceGraph build(
+      Exchange exchange,
+      int[] rankOfCell,
+      List<SearchGraph> graphs,
+      int wordCount,
+      @Nullable Map<Integer, long[]> potentialsOfCell,
+      RowNumbering numbering,
+      boolean hasGroups) {
     List<CellLayout> layouts = graphs.stream().map(SearchGraph::getLayout).toList();
-    RowNumbering numbering = new RowNumbering(exchange, graphs, potentialsOfCell);
     Map<Integer, long[]> targetRows = fetchTargetRows(exchange, rankOfCell, layouts, numbering);
     return new MultiSourceGraph(
         exchange,
@@ -145,6 +217,7 @@ public final class MultiSourceGraph {
             exchange.getRank(),
             numbering.rowCount,
             wordCount,
+            hasGroups ? new GroupArcs(numbering.hubRowCount, numbering.rowCount) : null,
             consumer -> visitArcs(graphs, numbering, wordCount, targetRows, exchange, consumer)),
         potentialsOfCell == null
             ? new long[0]
@@ -165,8 +238,24 @@ public final class MultiSourceGraph {
   /** Returns the memory of {@code cells} and of a graph of them while it is built. */
   public static long estimateBuildBytes(List<SearchGraph> cells) {
     return cells.stream()
-        .mapToLong(cell -> 5 * cell.getMemoryBytes() / 2 + 24L * cell.layout.getLocalCount())
+        .mapToLong(
+            cell ->
+                5 * cell.getMemoryBytes() / 2
+                    + BUILD_BYTES_PER_VERTEX * cell.layout.getLocalCount())
         .sum();
+  }
+
+  /** Like {@link #estimateBuildBytes}, as if all outer arcs led to other workers. */
+  private static long estimateGroupBuildBytes(
+      List<SearchGraph> cells, long innerArcCount, long outerArcCount) {
+    int wordBytes = cells.stream().allMatch(SearchGraph::isPacked) ? 0 : Long.BYTES;
+    return Integer.BYTES * innerArcCount
+        + (Long.BYTES + Integer.BYTES + wordBytes) * outerArcCount
+        + cells.stream()
+            .mapToLong(
+                cell ->
+                    cell.getMemoryBytes() + BUILD_BYTES_PER_VERTEX * cell.layout.getLocalCount())
+            .sum();
   }
 
   /** Returns the layouts of this worker's cells. */
@@ -198,6 +287,26 @@ public final class MultiSourceGraph {
     return rows.rowsOfCell().containsKey(cellIndex);
   }
 
+  Kind getKind() {
+    return hasPotentials() ? Kind.POTENTIALS : hasGroups() ? Kind.GROUPS : Kind.ROWS;
+  }
+
+  /** Returns the scans of this graph's arcs that cost as much as one of an ordered row. */
+  int getScansPerRowScan() {
+    return hasGroups() ? GROUP_SCANS_PER_ROW_SCAN : 1;
+  }
+
+  boolean hasGroups() {
+    return innerArcs != null;
+  }
+
+  /** Returns an upper bound on the weights of the arcs of {@code row}. */
+  long findWeightBound(int row) {
+    return Math.max(
+        hasGroups() ? GroupArcs.MAX_WEIGHT : 0,
+        Math.max(localArcs.findMaxWeight(row), cutArcs.findMaxWeight(row)));
+  }
+
   boolean hasPotentials() {
     return potentials.length > 0;
   }
@@ -207,12 +316,15 @@ public final class MultiSourceGraph {
   }
 
   long countArcs(int fromRow, int toRow) {
-    return (long) localArcs.countArcs(fromRow, toRow) + cutArcs.countArcs(fromRow, toRow);
+    return (long) localArcs.countArcs(fromRow, toRow)
+        + cutArcs.countArcs(fromRow, toRow)
+        + (innerArcs == null ? 0 : innerArcs.countArcs(fromRow, toRow));
   }
 
   public long getMemoryBytes() {
     return localArcs.getMemoryBytes()
         + cutArcs.getMemoryBytes()
+        + (innerArcs == null ? 0 : innerArcs.getMemoryBytes() + 8L * outerRows.length)
         + (sweep == null ? 0 : sweep.getMemoryBytes())
         + 4L * rowCount
         + 8L * potentials.length

@@ -56,10 +56,10 @@ public final class MultiSourceSearch implements SourceBatchSearch {
      * Collective: returns the most sources to finish, after a block that others follow.
      *
      * @param startedCount includes the {@code finishedCount} sources
-     * @param searchedShare the share of all sources' work that is done
+     * @param searchedCount the work so far, in units of a finished source's
      * @param windowBytes the memory of the blocks
      */
-    long findLimit(int finishedCount, int startedCount, double searchedShare, long windowBytes);
+    long findLimit(int finishedCount, int startedCount, double searchedCount, long windowBytes);
   }
 
   private record Seed(int row, long[] distance) {}
@@ -86,7 +86,6 @@ public final class MultiSourceSearch implements SourceBatchSearch {
   private int sourceCount;
 
   private int finishedCount;
-  private double searchedShare;
   private boolean isSaturated;
 
   /** {@code sourceAddresses} only order the lanes; equal ones keep the order of the sources. */
@@ -226,13 +225,14 @@ public final class MultiSourceSearch implements SourceBatchSearch {
                 exchange, Math.max(graph.minLaneBits, RowFormat.countLaneBits(ceiling)));
     WorkCounters work = WorkCounters.ZERO;
     while (finishedCount < sourceCount) {
-      RowFormat format = selectFormat(laneBits, memoryBytes);
+      BlockWindow window = selectWindow(laneBits, memoryBytes);
+      RowFormat format = window.format();
       int blockCount = Math.ceilDiv(sourceCount - finishedCount, format.laneCount());
       long windowSize =
           retainsBlocks
               ? blockCount
               : Math.min(
-                  Math.min(blockCount, countFittingBlocks(format, memoryBytes)),
+                  Math.min(blockCount, window.blockCount()),
                   Math.min(
                       RowUpdates.MAX_WINDOW_SIZE,
                       exchange.getWorkerCount() == 1
@@ -245,7 +245,9 @@ public final class MultiSourceSearch implements SourceBatchSearch {
           retainsBlocks
               ? Long.MAX_VALUE
               : MIN_WASTED_SCAN_COUNT
-                  + Math.max(LOCAL_LANE_COUNT, format.laneCount()) * graph.getArcCount();
+                  + graph.getScansPerRowScan()
+                      * Math.max(LOCAL_LANE_COUNT, format.laneCount())
+                      * graph.getArcCount();
       MultiSourceTable table =
           new MultiSourceTable(
               exchange,
@@ -254,12 +256,12 @@ public final class MultiSourceSearch implements SourceBatchSearch {
               graph.hasPotentials() ? ceiling : format.getSaturation() + 1,
               (int) windowSize,
               maxScanCount);
-      work = work.add(runTable(table, format, retainsBlocks, consumer, progressListener));
+      work = work.add(runTable(table, window, retainsBlocks, consumer, progressListener));
       if (isSaturated) {
         laneBits = 2 * format.laneBits();
         graph.minLaneBits = laneBits;
         if (retainsBlocks
-            && selectFormat(laneBits, memoryBytes).laneCount() == format.laneCount()) {
+            && selectWindow(laneBits, memoryBytes).format().laneCount() == format.laneCount()) {
           Arrays.stream(table.blocks).forEach(block -> narrowStores.add(block.store));
         }
       } else if (table.isCancelled) {
@@ -269,35 +271,25 @@ public final class MultiSourceSearch implements SourceBatchSearch {
     return Optional.of(work);
   }
 
-  private long countFittingBlocks(RowFormat format, long memoryBytes) {
-    return Math.max(0, memoryBytes - MultiSourceBlock.estimateVisitBytes(graph, format))
-        / MultiSourceBlock.estimateBytes(graph, format);
-  }
-
-  /** Halves the lanes until a block fits {@code memoryBytes} and one array. */
-  private RowFormat selectFormat(int minLaneBits, long memoryBytes) {
-    int laneCount = Math.min(maxLaneCount, sourceCount - finishedCount);
-    while (true) {
-      RowFormat format = RowFormat.select(weightFormat.toDistanceLayout(), laneCount, minLaneBits);
-      boolean fits =
-          countFittingBlocks(format, memoryBytes) > 0
-              && graph.totals.maxRowCount() + MultiSourceBlock.SCRATCH_ROW_COUNT
-                  <= format.getMaxRowCount();
-      if (fits || laneCount == 1) {
-        return format;
-      }
-      laneCount = Integer.highestOneBit(laneCount - 1);
-    }
+  private BlockWindow selectWindow(int minLaneBits, long memoryBytes) {
+    return BlockWindow.select(
+        graph.totals,
+        graph.getKind(),
+        weightFormat.toDistanceLayout(),
+        Math.min(maxLaneCount, sourceCount - finishedCount),
+        minLaneBits,
+        memoryBytes);
   }
 
   /** Searches the unfinished sources, until the table is cancelled. */
   private WorkCounters runTable(
       MultiSourceTable table,
-      RowFormat format,
+      BlockWindow window,
       boolean retainsBlocks,
       Consumer<SourceBlock> consumer,
       DoubleConsumer progressListener) {
     int firstIndex = finishedCount;
+    RowFormat format = window.format();
     int laneCount = format.laneCount();
     int endIndex = sourceCount;
     IntSupplier countBlocks = () -> Math.ceilDiv(sourceCount - firstIndex, laneCount);
@@ -334,7 +326,10 @@ public final class MultiSourceSearch implements SourceBatchSearch {
             consumer.accept(table.finishBlock(position, sources));
             finishedCount += sources.length;
             table.oldestPosition = (position + 1) % windowSize;
-            limitSources(format, windowSize);
+            limitSources(
+                window,
+                windowSize,
+                firstIndex + (finishedCount - firstIndex) * table.getWorkPerFinishedWork());
             if (block + windowSize < countBlocks.getAsInt()) {
               startBlock(table, position, listSources.apply(block + windowSize));
             }
@@ -351,7 +346,8 @@ public final class MultiSourceSearch implements SourceBatchSearch {
             finishListener,
             share -> {
               if (!table.isCancelled) {
-                searchedShare = (firstIndex + share * (endIndex - firstIndex)) / order.length;
+                double searchedShare =
+                    (firstIndex + share * (endIndex - firstIndex)) / order.length;
                 progressListener.accept(Math.min(1, searchedShare));
               }
             });
@@ -365,14 +361,13 @@ public final class MultiSourceSearch implements SourceBatchSearch {
   }
 
   /** Collective: applies the limit once the next block to start would exceed it. */
-  private void limitSources(RowFormat format, int windowSize) {
+  private void limitSources(BlockWindow window, int windowSize, double searchedCount) {
     if (finishedCount < sourceCount) {
-      int laneCount = format.laneCount();
+      int laneCount = window.format().laneCount();
       int startedCount = Math.min(sourceCount, finishedCount + (windowSize - 1) * laneCount);
-      long windowBytes =
-          windowSize * MultiSourceBlock.estimateBytes(graph, format)
-              + MultiSourceBlock.estimateVisitBytes(graph, format);
-      long limit = limiter.findLimit(finishedCount, startedCount, searchedShare, windowBytes);
+      long limit =
+          limiter.findLimit(
+              finishedCount, startedCount, searchedCount, window.countBytes(windowSize));
       if (limit < Math.min(sourceCount, startedCount + laneCount)) {
         sourceCount =
             finishedCount + (int) Math.max(0, limit - finishedCount) / laneCount * laneCount;

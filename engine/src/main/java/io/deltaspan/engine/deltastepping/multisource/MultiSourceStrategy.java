@@ -57,12 +57,13 @@ public final class MultiSourceStrategy extends PlainStrategy {
   @Override
   public Optional<SourceBatchOutput> runBatch(
       Worker worker, Input input, SourceBatchRequest request) {
+    long startNanos = System.nanoTime();
     AssignedSnapshot snapshot = input.interleavedSnapshot();
     return ReplicatedBatch.runIfFaster(worker, snapshot, request)
         .or(
             () ->
                 loadGraph(worker, snapshot)
-                    .flatMap(graph -> searchBatch(worker, snapshot, request, graph)));
+                    .flatMap(graph -> searchBatch(worker, snapshot, request, graph, startNanos)));
   }
 
   /**
@@ -79,29 +80,37 @@ public final class MultiSourceStrategy extends PlainStrategy {
       return Optional.of(Objects.requireNonNull(cached));
     }
     List<SearchGraph> cells = SearchGraph.readOwned(exchange, snapshot, Direction.FORWARD);
-    if (Reductions.minValue(
-            exchange, worker.getMemoryBudgetBytes() - MultiSourceGraph.estimateBuildBytes(cells))
-        < 0) {
-      return Optional.empty();
-    }
-    MultiSourceGraph graph =
-        MultiSourceGraph.build(
-            exchange, snapshot.rankOfCell(), cells, GraphShape.countWords(snapshot.layout()), null);
-    snapshot.parts().putDerived(key, graph, graph.getMemoryBytes());
-    return Optional.of(graph);
+    Optional<MultiSourceGraph> graph =
+        MultiSourceGraph.buildForSnapshot(
+            exchange,
+            snapshot.rankOfCell(),
+            cells,
+            snapshot.layout().weightFormat().toDistanceLayout(),
+            worker.getMemoryBudgetBytes());
+    graph.ifPresent(built -> snapshot.parts().putDerived(key, built, built.getMemoryBytes()));
+    return graph;
+  }
+
+  /** Returns what a source adds to the time of a wide batch. */
+  static double estimateSourceNanos(SnapshotLayout layout, int workerCount) {
+    return MultiSourceCosts.forSnapshot(layout).estimatePartitionedNanos(MultiSourceBatch.MIN_WIDTH)
+        / MultiSourceBatch.MIN_WIDTH
+        / workerCount;
   }
 
   private static Optional<SourceBatchOutput> searchBatch(
       Worker worker,
       AssignedSnapshot snapshot,
       SourceBatchRequest request,
-      MultiSourceGraph graph) {
+      MultiSourceGraph graph,
+      long startNanos) {
     Exchange exchange = worker.getExchange();
     SnapshotLayout layout = snapshot.layout();
     WorkCounters previous =
         request.previousBatch() == null ? WorkCounters.ZERO : request.previousBatch().counters();
     if ((double) previous.relaxationCount()
         > MAX_SCANS_PER_LANE
+            * graph.getScansPerRowScan()
             * MultiSourceSearch.getPreferredLaneCount(graph)
             * (double) previous.reachedArcCount()) {
       return Optional.empty();
@@ -111,16 +120,13 @@ public final class MultiSourceStrategy extends PlainStrategy {
         new MultiSourceBatch(
             worker,
             request,
-            graph,
+            MultiSourceSearch.getPreferredLaneCount(graph),
             graph.getMemoryBytes()
                 + MultiSourceBatch.estimateEncoderBytes(graph.findLargestCell(), wordCount),
             graph.getLayouts().stream()
                 .mapToInt(cell -> PlainBatchWriter.countStoredWords(cell, wordCount))
                 .toArray(),
-            MultiSourceCosts.forSnapshot(layout)
-                    .estimatePartitionedNanos(MultiSourceBatch.MIN_WIDTH)
-                / MultiSourceBatch.MIN_WIDTH
-                / exchange.getWorkerCount(),
+            estimateSourceNanos(layout, exchange.getWorkerCount()),
             IntStream.range(1, request.sourceAddresses().length)
                 .allMatch(
                     index ->
@@ -134,7 +140,8 @@ public final class MultiSourceStrategy extends PlainStrategy {
     search.setOptions(SearchOptions.withInitialDelta(request.delta()));
     PlainBatchWriter writer = new PlainBatchWriter(worker, layout.weightFormat(), addresses);
     return batch
-        .runSearch(search, block -> block.visitColumns(writer::appendColumn, exchange), writer)
+        .runSearch(
+            search, block -> block.visitColumns(writer::appendColumn, exchange), writer, startNanos)
         .map(output -> output.addCounters(WorkCounters.collectTraffic(exchange)));
   }
 }

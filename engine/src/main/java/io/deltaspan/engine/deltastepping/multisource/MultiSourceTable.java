@@ -68,6 +68,10 @@ final class MultiSourceTable implements DistanceTable {
   /** By position: the arcs that all workers have scanned for its block. */
   private final long[] scannedArcCounts;
 
+  /** The same for all blocks, and for the finished ones. */
+  private long totalArcCount;
+
+  private long finishedArcCount;
   private final long maxScannedArcCount;
 
   /**
@@ -92,6 +96,7 @@ final class MultiSourceTable implements DistanceTable {
     // Only long rows repay the minimum of all lanes, which each improvement then needs.
     boolean blendsPriorities =
         isDistributedWithManyHops
+            && !graph.hasGroups()
             && graph.getArcCount()
                 >= MultiSourceBlock.MIN_LONG_ROW_LENGTH * graph.totals.rowCount();
     blocks = new MultiSourceBlock[windowSize];
@@ -109,7 +114,7 @@ final class MultiSourceTable implements DistanceTable {
   }
 
   private long computeTileBudget(int tile) {
-    if (graph.hasPotentials() || isDistributedWithManyHops) {
+    if (graph.hasPotentials() || graph.hasGroups() || isDistributedWithManyHops) {
       return Long.MAX_VALUE;
     }
     double arcCount = (double) graph.countTileArcs(tile);
@@ -120,11 +125,17 @@ final class MultiSourceTable implements DistanceTable {
   /** Collective: returns the rows of the finished block at {@code position}. */
   SourceBlock finishBlock(int position, int[] sources) {
     MultiSourceBlock block = blocks[position];
+    finishedArcCount += scannedArcCounts[position];
     if (graph.sweep != null) {
       graph.sweep.sweepBlock(exchange, this, position);
     }
     block.store.fillLanes(graph.rowCount, graph.rowCount + 1, block.ceiling);
     return new SourceBlock(graph, block.store, sources);
+  }
+
+  /** Returns the scans of all blocks over those of the finished ones, and at least 1. */
+  double getWorkPerFinishedWork() {
+    return (1.0 + (double) totalArcCount) / (1.0 + (double) finishedArcCount);
   }
 
   /** Returns the block at {@code position}, prepared for new sources. */
@@ -243,7 +254,7 @@ final class MultiSourceTable implements DistanceTable {
       SuperstepReport report,
       BooleanSupplier continues) {
     MultiSourceBlock block = blocks[position];
-    RowQueue queue = block.queue;
+    ScanQueue queue = block.queue;
     long startCount = block.superstepArcCount;
     long arcLimit = startCount + Math.min(maxArcCount, blockArcLimit - startCount);
     long largestPriority =
@@ -275,6 +286,7 @@ final class MultiSourceTable implements DistanceTable {
     reachedArcCount = arcCounts[blocks.length];
     for (int position = 0; position < blocks.length; position++) {
       scannedArcCounts[position] += arcCounts[position];
+      totalArcCount += arcCounts[position];
       isCancelled |= scannedArcCounts[position] > maxScannedArcCount;
     }
   }

@@ -152,10 +152,15 @@ final class ReplicatedBatch {
         AssignedSnapshot whole =
             new AssignedSnapshot(
                 snapshot.layout(), snapshot.parts(), new int[snapshot.rankOfCell().length]);
+        Exchange ownExchange = new SingleWorkerExchange(exchange::checkAborted);
         entry.set(
-            MultiSourceGraph.mergeCells(
-                SearchGraph.readOwned(
-                    new SingleWorkerExchange(exchange::checkAborted), whole, Direction.FORWARD)));
+            MultiSourceGraph.buildForSnapshot(
+                    ownExchange,
+                    whole.rankOfCell(),
+                    SearchGraph.readOwned(ownExchange, whole, Direction.FORWARD),
+                    snapshot.layout().weightFormat().toDistanceLayout(),
+                    Long.MAX_VALUE)
+                .orElseThrow());
       }
       return Objects.requireNonNull(entry.get());
     }

@@ -3,6 +3,7 @@ package io.deltaspan.engine.deltastepping.multisource;
 import static io.deltaspan.engine.deltastepping.multisource.RowNumbering.TILE_LENGTH;
 
 import io.deltaspan.engine.VectorSupport;
+import io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs;
 import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Arcs in compressed sparse rows. The caller counts every arc, calls {@link #allocateArcs}, and
@@ -31,17 +33,34 @@ final class RowArcs {
    * The arcs of one worker's rows.
    *
    * @param cut those to other workers
+   * @param inner those within a group, which {@code local} then lacks; or null
    * @param crossingCounts per tile, the arcs that leave it
    */
-  record Pair(RowArcs local, RowArcs cut, int[] crossingCounts) {
+  record Pair(RowArcs local, RowArcs cut, @Nullable GroupArcs inner, int[] crossingCounts) {
     /** {@code arcs} passes all arcs to its argument, and is called twice. */
     static Pair build(
         int rank, int rowCount, int wordCount, Consumer<MultiSourceGraph.ArcConsumer> arcs) {
+      return build(rank, rowCount, wordCount, null, arcs);
+    }
+
+    /** Also fills {@code inner}, which is empty. */
+    static Pair build(
+        int rank,
+        int rowCount,
+        int wordCount,
+        @Nullable GroupArcs inner,
+        Consumer<MultiSourceGraph.ArcConsumer> arcs) {
       RowArcs local = new RowArcs(rowCount, wordCount);
       RowArcs cut = new RowArcs(rowCount, wordCount);
       int[] crossingCounts = new int[Math.ceilDiv(rowCount, TILE_LENGTH)];
       arcs.accept(
           (row, targetRank, targetRow, weight) -> {
+            if (inner != null
+                && targetRank == rank
+                && inner.isInnerArc(row, targetRow, weight[0])) {
+              inner.countArc(row);
+              return;
+            }
             (targetRank == rank ? local : cut).countArc(row, weight[0]);
             crossingCounts[row / TILE_LENGTH] +=
                 targetRank != rank || (row ^ targetRow) >= TILE_LENGTH ? 1 : 0;
@@ -49,11 +68,21 @@ final class RowArcs {
 
       local.allocateArcs(false);
       cut.allocateArcs(true);
+      if (inner != null) {
+        inner.allocateArcs();
+      }
       arcs.accept(
-          (row, targetRank, targetRow, weight) ->
-              (targetRank == rank ? local : cut).addArc(row, targetRank, targetRow, weight));
+          (row, targetRank, targetRow, weight) -> {
+            if (inner != null
+                && targetRank == rank
+                && inner.isInnerArc(row, targetRow, weight[0])) {
+              inner.addArc(row, targetRow, weight[0]);
+            } else {
+              (targetRank == rank ? local : cut).addArc(row, targetRank, targetRow, weight);
+            }
+          });
       cut.sortRows();
-      return new Pair(local, cut, crossingCounts);
+      return new Pair(local, cut, inner, crossingCounts);
     }
   }
 

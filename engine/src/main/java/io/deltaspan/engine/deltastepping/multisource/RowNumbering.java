@@ -1,5 +1,8 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
+import static io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs.GROUP_LENGTH;
+
+import io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.runtime.Exchange;
@@ -36,6 +39,9 @@ final class RowNumbering {
   final int hubRowCount;
   final int rowCount;
 
+  /** The arcs that stay in their group, or 0 unless groups were grown. */
+  final long innerArcCount;
+
   /** Per cell of this worker, the row of each owned vertex and mirror. */
   final Int2ObjectMap<int[]> rowsOfCell = new Int2ObjectOpenHashMap<>();
 
@@ -49,12 +55,13 @@ final class RowNumbering {
 
   /**
    * Collective: {@code graphs} are this worker's cells, and {@code potentialsOfCell} are theirs or
-   * null.
+   * null. With {@code growsGroups}, the rows of each group of {@link GroupArcs} are neighbors.
    */
   RowNumbering(
       Exchange exchange,
       List<SearchGraph> graphs,
-      @Nullable Map<Integer, long[]> potentialsOfCell) {
+      @Nullable Map<Integer, long[]> potentialsOfCell,
+      boolean growsGroups) {
     graphs.forEach(graph -> Arrays.stream(graph.layout.hubIndexes()).forEach(this::addHub));
     IntUnaryOperator findHome = hub -> hub % exchange.getWorkerCount();
     int[] foreignHubs =
@@ -80,6 +87,7 @@ final class RowNumbering {
     requests.forEach(request -> addLink(addHub(request[0]), request[1], request[2]));
     hubRowCount = rowOfHub.size();
     int nextRow = hubRowCount;
+    long arcCount = 0;
     for (SearchGraph graph : graphs) {
       exchange.checkAborted();
       CellLayout layout = graph.layout;
@@ -92,7 +100,8 @@ final class RowNumbering {
                   : rowOfHub.get(layout.hubIndexes()[vertex - layout.firstHub()]));
       rowsOfCell.put(layout.cellIndex(), rows);
       if (potentialsOfCell == null) {
-        growTiles(graph, nextRow, rows);
+        growRegions(graph, nextRow, rows, growsGroups ? GROUP_LENGTH : TILE_LENGTH);
+        arcCount += growsGroups ? countInnerArcs(graph, rows) : 0;
       }
       nextRow = Math.addExact(nextRow, graph.layout.firstHub());
     }
@@ -104,6 +113,7 @@ final class RowNumbering {
       combiners[rowOfHub.get(hub)] = nextRow++;
     }
     rowCount = nextRow;
+    innerArcCount = arcCount;
     linkCombiners(exchange);
   }
 
@@ -168,36 +178,83 @@ final class RowNumbering {
   }
 
   /**
-   * Grows one tile after the other by breadth-first search, each from the border of earlier ones.
+   * Grows one region of {@code regionLength} rows after the other by breadth-first search. Each
+   * starts at the border of the earlier ones in its tile, or else of the earlier tiles.
    */
-  private void growTiles(SearchGraph graph, int firstRow, int[] rows) {
-    int count = graph.layout.firstHub();
-    int[] order = new int[count];
-    // Both cursors are indexes into order. No vertex before borderCursor has an unnumbered
-    // neighbor.
-    int borderCursor = 0;
-    int cursor = 0;
-    for (int size = 0, unnumbered = 0; size < count; ) {
-      boolean isSeeding = cursor == size;
-      if (isSeeding && borderCursor == size) {
-        while (rows[unnumbered] >= 0) {
-          unnumbered++;
-        }
-        rows[unnumbered] = firstRow + size;
-        order[size++] = unnumbered;
-        continue;
+  private static void growRegions(SearchGraph graph, int firstRow, int[] rows, int regionLength) {
+    int[] order = new int[graph.layout.firstHub()];
+    BorderCursor regionBorder = new BorderCursor(graph, order, rows);
+    BorderCursor tileBorder = new BorderCursor(graph, order, rows);
+    BorderCursor cellBorder = new BorderCursor(graph, order, rows);
+    for (int size = 0, unnumbered = 0; size < order.length; size++) {
+      int row = firstRow + size;
+      if ((row & regionLength - 1) == 0) {
+        regionBorder.moveTo(size);
       }
-      int vertex = order[isSeeding ? borderCursor : cursor++];
-      int arc = graph.rowStarts[vertex];
-      for (int end = graph.rowStarts[vertex + 1]; arc < end; arc++) {
-        int target = graph.getTarget(arc);
-        if (target < count && rows[target] < 0) {
-          rows[target] = firstRow + size;
-          order[size++] = target;
-          cursor = (firstRow + size - 1) % TILE_LENGTH == 0 ? size - 1 : cursor;
-        }
+      if (row % TILE_LENGTH == 0) {
+        tileBorder.moveTo(size);
       }
-      borderCursor += isSeeding ? 1 : 0;
+      int vertex = regionBorder.findNeighbor(size);
+      vertex = vertex < 0 ? tileBorder.findNeighbor(size) : vertex;
+      vertex = vertex < 0 ? cellBorder.findNeighbor(size) : vertex;
+      for (; vertex < 0; unnumbered++) {
+        vertex = rows[unnumbered] < 0 ? unnumbered : -1;
+      }
+      rows[vertex] = row;
+      order[size] = vertex;
     }
+  }
+
+  /** Passes once over the arcs of the vertices in {@code order}. */
+  private static final class BorderCursor {
+    private final SearchGraph graph;
+    private final int[] order;
+    private final int[] rows;
+    private int nextIndex;
+    private int arc;
+    private int endArc;
+
+    BorderCursor(SearchGraph graph, int[] order, int[] rows) {
+      this.graph = graph;
+      this.order = order;
+      this.rows = rows;
+    }
+
+    void moveTo(int index) {
+      nextIndex = index;
+      arc = endArc;
+    }
+
+    /**
+     * Returns the next target without a row, or -1 if the first {@code size} vertices have none.
+     */
+    int findNeighbor(int size) {
+      while (true) {
+        while (arc < endArc) {
+          int target = graph.getTarget(arc++);
+          if (target < order.length && rows[target] < 0) {
+            return target;
+          }
+        }
+        if (nextIndex == size) {
+          return -1;
+        }
+        arc = graph.rowStarts[order[nextIndex]];
+        endArc = graph.rowStarts[order[nextIndex++] + 1];
+      }
+    }
+  }
+
+  private static long countInnerArcs(SearchGraph graph, int[] rows) {
+    int count = graph.layout.firstHub();
+    long arcCount = 0;
+    for (int vertex = 0; vertex < count; vertex++) {
+      for (int arc = graph.rowStarts[vertex]; arc < graph.rowStarts[vertex + 1]; arc++) {
+        int target = graph.getTarget(arc);
+        boolean isCandidate = target < count && graph.getWeight(arc) <= GroupArcs.MAX_WEIGHT;
+        arcCount += isCandidate ? (rows[vertex] ^ rows[target]) - GROUP_LENGTH >>> 31 : 0;
+      }
+    }
+    return arcCount;
   }
 }

@@ -8,12 +8,12 @@ import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
 import java.util.Arrays;
 
 /**
- * The rows of one block whose lanes have changed since their last scan. A row's priority is the
- * smallest among those lanes. An improved row enters the unordered list of its tile. If a pass
- * finds it beyond the threshold, it is <em>deferred</em> to a bit set until the threshold is near
- * or it improves again. No operation on a row has a branch that depends on its priority.
+ * A queue with a priority per row, the smallest of its changed lanes. An improved row enters the
+ * unordered list of its tile. If a pass finds it beyond the threshold, it is <em>deferred</em> to a
+ * bit set until the threshold is near or it improves again. No operation on a row has a branch that
+ * depends on its priority.
  */
-final class RowQueue {
+final class RowQueue extends ScanQueue {
   /** The priority, the changed lanes, the list entry, and a share of the words. */
   static final int BYTES_PER_ROW = 2 * Long.BYTES + Short.BYTES + 1;
 
@@ -31,19 +31,11 @@ final class RowQueue {
   /** An insertion writes behind the list even if the row is in it. */
   private static final int LIST_CAPACITY = TILE_LENGTH + 1;
 
-  /** A lower bound on the priorities of each tile. */
-  final long[] tileMinima;
-
-  /** The arcs of the late rows, and of the first scans, that {@link #takeLanes} has seen. */
-  long lateArcCount;
-
-  long reachedArcCount;
-
   /**
    * Per row: its priority or, unless it is pending, the complement of its last one; then its
    * changed lanes.
    */
-  final long[] states;
+  private final long[] states;
 
   private final long[] words;
 
@@ -52,14 +44,19 @@ final class RowQueue {
 
   private final int[] listSizes;
 
+  /** Keeps the compiler from removing the loads that prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
+
   RowQueue(int rowCount) {
-    tileMinima = new long[Math.ceilDiv(rowCount, TILE_LENGTH)];
+    super(rowCount);
     states = new long[2 * rowCount];
     words = new long[WORD_COUNT * Math.ceilDiv(rowCount, Long.SIZE)];
     lists = new short[rowCount + tileMinima.length];
     listSizes = new int[tileMinima.length];
   }
 
+  @Override
   void clear() {
     Arrays.fill(tileMinima, UNREACHABLE);
     Arrays.fill(listSizes, 0);
@@ -70,8 +67,9 @@ final class RowQueue {
     }
   }
 
-  /** Adds the first {@code count} improvements of {@code list}. */
+  @Override
   void addRows(RelaxationList list, int count) {
+    prefetchSink += list.prefetchPairs(states, count);
     for (int index = 0; index < count; index++) {
       int row = list.heads[index];
       long priority = list.priorities[index];
@@ -190,17 +188,7 @@ final class RowQueue {
     return lanes;
   }
 
-  long findMinimum() {
-    return Arrays.stream(tileMinima).min().orElse(UNREACHABLE);
-  }
-
   private int findFirstWord(int tile) {
     return Math.min(words.length, tile * (TILE_LENGTH / Long.SIZE * WORD_COUNT));
-  }
-
-  /** {@link Math#min} may be compiled to a branch. */
-  private static long selectMinimum(long left, long right) {
-    long gain = right - left;
-    return left + (gain & gain >> 63);
   }
 }

@@ -34,6 +34,7 @@ final class TileScanner {
   private final long[] priorities = new long[TILE_LENGTH + 1];
   private final long[] sample = new long[SAMPLE_SIZE];
   private final int[] dueTiles;
+  private final GroupScanner groupScanner;
 
   /** Keeps the compiler from removing the loads that prefetch. */
   @SuppressWarnings("UnusedVariable")
@@ -46,6 +47,7 @@ final class TileScanner {
     this.list = list;
     this.updates = updates;
 
+    groupScanner = new GroupScanner(graph, list, updates);
     dueTiles = new int[graph.crossingCounts.length];
   }
 
@@ -77,8 +79,14 @@ final class TileScanner {
       for (int index = 0; index < count && block.superstepArcCount < arcLimit; index++) {
         long startCount = block.superstepArcCount;
         long startReachedCount = block.queue.reachedArcCount;
-        largestPriority =
-            Math.max(largestPriority, scanTile(block, dueTiles[index], threshold, arcLimit));
+        int tile = dueTiles[index];
+        long priority =
+            switch (block.queue) {
+              case RowQueue queue -> scanTile(block, queue, tile, threshold, arcLimit);
+              case GroupQueue queue ->
+                  groupScanner.scanTile(block, queue, tile, threshold, arcLimit);
+            };
+        largestPriority = Math.max(largestPriority, priority);
         long arcCount = block.superstepArcCount - startCount;
         exchange.recordWork(arcCount, arcCount - (block.queue.reachedArcCount - startReachedCount));
         updates.sendRows(outbox, block, position);
@@ -91,8 +99,8 @@ final class TileScanner {
     return largestPriority;
   }
 
-  private long scanTile(MultiSourceBlock block, int tile, long threshold, long arcLimit) {
-    RowQueue queue = block.queue;
+  private long scanTile(
+      MultiSourceBlock block, RowQueue queue, int tile, long threshold, long arcLimit) {
     double rowsPerArc = (double) TILE_LENGTH / (double) (1 + graph.countTileArcs(tile));
     long largestPriority = 0;
     long budget = Math.min(block.tileBudgets[tile], arcLimit - block.superstepArcCount);
@@ -105,7 +113,7 @@ final class TileScanner {
       }
       long limit = selectLimit(count, (double) (budget - arcCount) * rowsPerArc);
       largestPriority = Math.max(largestPriority, limit);
-      arcCount += scanRows(block, queue.removeRows(tile, priorities, limit, rows));
+      arcCount += scanRows(block, queue, queue.removeRows(tile, priorities, limit, rows));
     }
     queue.closeTile(tile);
     block.tileBudgets[tile] -= arcCount;
@@ -134,13 +142,13 @@ final class TileScanner {
   }
 
   /** Returns the number of arcs that were scanned. */
-  private long scanRows(MultiSourceBlock block, int count) {
+  private long scanRows(MultiSourceBlock block, RowQueue queue, int count) {
     long arcCount = 0;
     for (int first = 0; first < count; first += PREFETCH_COUNT) {
       int end = Math.min(count, first + PREFETCH_COUNT);
       prefetchArcs(block, first, end);
       for (int index = first; index < end; index++) {
-        arcCount += scanRow(block, rows[index]);
+        arcCount += scanRow(block, queue, rows[index]);
       }
     }
     block.relaxList(list);
@@ -168,9 +176,9 @@ final class TileScanner {
     prefetchSink += sum;
   }
 
-  private int scanRow(MultiSourceBlock block, int row) {
+  private int scanRow(MultiSourceBlock block, RowQueue queue, int row) {
     RowArcs arcs = graph.localArcs;
-    long priority = block.queue.getPriority(row);
+    long priority = queue.getPriority(row);
     int from = arcs.starts[row];
     int to = arcs.starts[row + 1];
     if (graph.hasPotentials()) {
@@ -181,7 +189,7 @@ final class TileScanner {
             ? graph.cutArcs.countLightArcs(row, block.findWeightLimit(row, priority))
             : graph.cutArcs.countArcs(row, row + 1);
     int arcCount = to - from + cutCount;
-    long lanes = block.queue.takeLanes(row, arcCount);
+    long lanes = queue.takeLanes(row, arcCount);
     if (cutCount != 0) {
       updates.addRow(row, lanes, priority);
     }

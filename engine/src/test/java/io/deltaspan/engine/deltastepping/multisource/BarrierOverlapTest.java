@@ -12,7 +12,6 @@ import io.deltaspan.engine.deltastepping.single.PlainBatchWriter;
 import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.ingest.partition.PartitionOptions;
-import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.tables.generate.GraphGenerator;
@@ -24,7 +23,6 @@ import io.deltaspan.testing.TestWorkers;
 import java.util.EnumSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,69 +30,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares searches that scan while they wait at barriers with sequential Dijkstra. */
 class BarrierOverlapTest {
-  /** Waits for a random number of polls before each barrier, whatever the host's load. */
-  private static final class DelayedExchange implements Exchange {
-    private final Exchange delegate;
-    private final SplittableRandom random;
-    private boolean isIdle;
-    private long idleWork;
-
-    DelayedExchange(Exchange delegate, long seed) {
-      this.delegate = delegate;
-      random = new SplittableRandom(seed + delegate.getRank());
-    }
-
-    @Override
-    public long[] runSuperstep(
-        Function<Outbox, long[]> producer, FrameHandler handler, Reducer reducer) {
-      return delegate.runSuperstep(producer, handler, reducer);
-    }
-
-    @Override
-    public long[] runSuperstep(
-        Function<Outbox, long[]> producer,
-        FrameHandler handler,
-        Reducer reducer,
-        IdleTask idleTask) {
-      return delegate.runSuperstep(
-          producer.andThen(
-              operand -> {
-                isIdle = true;
-                idleTask.runWhile(() -> random.nextInt(10) > 0);
-                isIdle = false;
-                return operand;
-              }),
-          handler,
-          reducer,
-          idleTask);
-    }
-
-    @Override
-    public void recordWork(long work, long repeatedWork) {
-      idleWork += isIdle ? work : 0;
-    }
-
-    @Override
-    public int getRank() {
-      return delegate.getRank();
-    }
-
-    @Override
-    public int getWorkerCount() {
-      return delegate.getWorkerCount();
-    }
-
-    @Override
-    public void checkAborted() {
-      delegate.checkAborted();
-    }
-
-    @Override
-    public Counters getCounters() {
-      return delegate.getCounters();
-    }
-  }
-
   static LongStream listSeeds() {
     return TestSnapshots.listSeeds();
   }

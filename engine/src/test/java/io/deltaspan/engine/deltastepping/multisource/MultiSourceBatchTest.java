@@ -2,22 +2,28 @@ package io.deltaspan.engine.deltastepping.multisource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.deltastepping.landmark.LandmarkStrategy;
+import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.strategy.CollectiveStrategy;
 import io.deltaspan.ingest.partition.PartitionOptions;
+import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,13 +66,51 @@ class MultiSourceBatchTest {
     TestJobs.verifyBatch(oracle, snapshot, sourceIds, batch, output);
   }
 
+  /** These lanes scan an arc more often than predicted, which must not count as more sources. */
+  @Test
+  void measuresTheSearchedSourcesByTheFinishedBlocks() {
+    GraphGenerator generator = GraphGenerator.create("transport", 13, 3);
+    TestSnapshot snapshot =
+        TestJobs.partitionGraph(TestJobs.generateGraph(generator), new PartitionOptions(0, 9000));
+    AssignedSnapshot assigned = snapshot.assignCells(1);
+    Exchange exchange = new SingleWorkerExchange(() -> {});
+    MultiSourceSearch search =
+        MultiSourceSearch.startAtVertices(
+            exchange,
+            MultiSourceGraph.mergeCells(SearchGraph.loadOwned(exchange, assigned)),
+            snapshot.layout().weightFormat(),
+            TestJobs.findAddresses(snapshot, generator.drawDepots(64)));
+    List<Double> searchedCounts = new ArrayList<>();
+    List<Double> shares = new ArrayList<>();
+    search.setLimiter(
+        (_, _, searchedCount, _) -> {
+          searchedCounts.add(searchedCount);
+          return Long.MAX_VALUE;
+        });
+
+    assertThat(search.streamBlocks(Long.MAX_VALUE, _ -> {}, shares::add)).isPresent();
+
+    assertThat(searchedCounts).containsExactly(16.0, 32.0, 48.0);
+    assertThat(shares).isSorted().contains(0.25, 0.5, 0.75, 1.0);
+  }
+
   @ParameterizedTest
-  @CsvSource({"48, 40, 11, 199", "48, 40, 44, 49", "48, 40, 230, 48"})
+  @CsvSource({
+    "48, 40, 0, 11, 199",
+    "48, 40, 0, 44, 49",
+    "48, 40, 0, 230, 48",
+    "48, 40, 11, 11, 159"
+  })
   void startsOnlyTheSourcesThatEndWithinABatchsTime(
-      int startedCount, double searchedCount, int elapsedSeconds, long expected) {
+      int startedCount, double searchedCount, int setupSeconds, int elapsedSeconds, long expected) {
     long elapsedNanos = Duration.ofSeconds(elapsedSeconds).toNanos();
 
-    assertThat(MultiSourceBatch.findTimeLimit(startedCount, searchedCount, elapsedNanos))
+    assertThat(
+            MultiSourceBatch.findTimeLimit(
+                startedCount,
+                searchedCount,
+                Duration.ofSeconds(setupSeconds).toNanos(),
+                elapsedNanos))
         .isEqualTo(expected);
   }
 }

@@ -276,12 +276,14 @@ class MultiSourceSearchTest {
         .containsOnly(Optional.empty());
   }
 
+  /** Rows with weights of 2^26 or more are not searched in groups, whose scans are cheaper. */
   @ParameterizedTest
-  @CsvSource({"9, true", "10, false"})
-  void declinesAfterABatchOfTooManyScans(int scansPerArc, boolean expected) {
-    TestSnapshot snapshot =
-        TestSnapshots.createSnapshot(
-            SkewedWorkload.UNIFORM.createGraph(20, 1), 1, TestSnapshots.NO_HUBS, 0);
+  @CsvSource({"26, 9, true", "26, 10, false", "0, 28, true", "0, 29, false"})
+  void declinesAfterABatchOfTooManyScans(int weightShift, int scansPerArc, boolean expected) {
+    TestGraph graph = SkewedWorkload.UNIFORM.createGraph(20, 1);
+    long[] weights = graph.edges().weights();
+    Arrays.setAll(weights, edge -> weights[edge] << weightShift);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 1, TestSnapshots.NO_HUBS, 0);
     SourceBatchOutput previous =
         new SourceBatchOutput(List.of(), WorkCounters.ZERO.withRelaxations(scansPerArc, 1));
     SourceBatchRequest request = new SourceBatchRequest(new long[16], 0, previous, 1);

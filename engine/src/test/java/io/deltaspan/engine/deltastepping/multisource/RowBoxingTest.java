@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.deltaspan.engine.batch.SourceBatchTotals;
+import io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs;
 import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
@@ -77,12 +78,17 @@ class RowBoxingTest {
       RowStore columns = RowStore.create(format, 2 * ROW_COUNT);
       int[] column = new int[2 * ROW_COUNT];
       int[] rows = IntStream.range(0, ROW_COUNT).toArray();
+      GroupArcs innerArcs = new GroupArcs(0, ROW_COUNT);
+      IntStream.range(0, ROW_COUNT).forEach(row -> innerArcs.countArc(row % 8));
+      innerArcs.allocateArcs();
+      IntStream.range(0, ROW_COUNT).forEach(row -> innerArcs.addArc(row % 8, row % 64, row));
       printAllocation(
           () -> {
             store.transposeRows(rows, columns);
             columns.copyNarrowColumn(1, 64, column);
             store.fillLanes(1, ROW_COUNT, 7);
             list.size = 0;
+            store.relaxGroup(innerArcs, 0, -1L, -1L, list);
             arcs.appendArcs(0, 0, ROW_COUNT, list, true);
             arcs.appendImprovingArcs(0, 0, Long.SIZE, list, store, -1L >>> -format.laneCount());
             store.findPriorities(list, store.relaxColumn(list, 0), 0);

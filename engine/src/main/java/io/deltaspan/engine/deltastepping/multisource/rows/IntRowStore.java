@@ -1,6 +1,8 @@
 package io.deltaspan.engine.deltastepping.multisource.rows;
 
 import static io.deltaspan.engine.VectorSupport.SHAPE;
+import static io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs.GROUP_BITS;
+import static io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs.GROUP_LENGTH;
 import static jdk.incubator.vector.IntVector.broadcast;
 import static jdk.incubator.vector.IntVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.LT;
@@ -97,6 +99,41 @@ final class IntRowStore extends NarrowRowStore<int[]> {
             .add(tail);
     sum.lanewise(MIN, head).intoArray(rows, headIndex);
     return sum.compare(LT, head).toLong();
+  }
+
+  /** An improved row that the loop has not passed yet needs no further scan. */
+  @Override
+  public long relaxGroup(GroupArcs arcs, int firstRow, long rows, long lanes, RelaxationList list) {
+    int[] lanesOfRows = values;
+    int[] starts = arcs.starts;
+    int[] innerArcs = arcs.arcs;
+    int first = findIndex(firstRow);
+    int stride = rowStride;
+    long pendingRows = rows;
+    int arcCount = 0;
+    for (long rest = rows; rest != 0; rest &= rest - 1) {
+      int offset = Long.numberOfTrailingZeros(rest);
+      int from = starts[firstRow + offset];
+      int to = starts[firstRow + offset + 1];
+      arcCount += to - from;
+      pendingRows &= ~(1L << offset);
+      int index = first;
+      do {
+        IntVector tail = fromArray(SPECIES, lanesOfRows, index + offset * stride);
+        IntVector headroom = broadcast(SPECIES, SATURATION).sub(tail).max(0);
+        for (int position = from; position < to; position++) {
+          int arc = innerArcs[position];
+          int headIndex = index + (arc & GROUP_LENGTH - 1) * stride;
+          IntVector head = fromArray(SPECIES, lanesOfRows, headIndex);
+          IntVector sum = broadcast(SPECIES, arc >>> GROUP_BITS).lanewise(MIN, headroom).add(tail);
+          sum.lanewise(MIN, head).intoArray(lanesOfRows, headIndex);
+          pendingRows |= -sum.compare(LT, head).toLong() >>> 63 << arc;
+        }
+        index += LENGTH;
+      } while (index < first + stride);
+    }
+    innerArcCount += arcCount;
+    return pendingRows;
   }
 
   @Override

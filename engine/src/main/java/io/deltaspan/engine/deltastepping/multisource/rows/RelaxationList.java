@@ -47,6 +47,18 @@ public final class RelaxationList {
   }
 
   /**
+   * Loads the pair of each of {@code count} improved rows into the cache, and returns a value that
+   * depends on them.
+   */
+  public long prefetchPairs(long[] pairs, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += pairs[2 * heads[index]];
+    }
+    return sum;
+  }
+
+  /**
    * Keeps those of {@code count} improvements whose row is below {@code rowLimit}, and counts them.
    */
   public int keepRowsBelow(int rowLimit, int count) {

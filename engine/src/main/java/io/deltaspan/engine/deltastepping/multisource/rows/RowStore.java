@@ -1,6 +1,8 @@
 package io.deltaspan.engine.deltastepping.multisource.rows;
 
 import static io.deltaspan.common.LittleEndian.LONG;
+import static io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs.GROUP_BITS;
+import static io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs.GROUP_LENGTH;
 
 import io.deltaspan.format.DistanceLayout;
 
@@ -28,6 +30,9 @@ public abstract sealed class RowStore permits NarrowRowStore, LongRowStore {
       Math.clamp(Runtime.getRuntime().maxMemory() / 2048, 1 << 19, 1 << 24);
 
   public final RowFormat format;
+
+  /** The arcs that all calls of {@link #relaxGroup} have scanned. */
+  public long innerArcCount;
 
   /** The elements from one word of a distance to its next, and those of a row. */
   final int wordStride;
@@ -109,6 +114,46 @@ public abstract sealed class RowStore permits NarrowRowStore, LongRowStore {
    */
   public long findImprovingArcs(int row, long lanes, long[] arcs, long[] words, int from, int to) {
     return -1L >>> (from - to);
+  }
+
+  /**
+   * Relaxes the inner arcs of {@code rows}, which are bits of the group from {@code firstRow} on,
+   * in at least {@code lanes}. Returns the rows that need another scan.
+   *
+   * @param list is empty before and after the call
+   */
+  public long relaxGroup(GroupArcs arcs, int firstRow, long rows, long lanes, RelaxationList list) {
+    long improvedRows = 0;
+    for (long rest = rows; rest != 0; rest &= rest - 1) {
+      int row = firstRow + Long.numberOfTrailingZeros(rest);
+      for (int arc = arcs.starts[row], end = arcs.starts[row + 1]; arc < end; arc++) {
+        int weight = arcs.arcs[arc] >>> GROUP_BITS;
+        list.tails[list.size] = row;
+        list.arcs[list.size] =
+            RelaxationList.packArc(firstRow + (arcs.arcs[arc] & GROUP_LENGTH - 1), weight);
+        list.words[list.size++] = weight;
+        if (list.size == RelaxationList.CAPACITY) {
+          improvedRows |= relaxInnerArcs(list, lanes);
+        }
+      }
+    }
+    return improvedRows | relaxInnerArcs(list, lanes);
+  }
+
+  /** Empties {@code list}, and returns a bit for each row that it has improved. */
+  private long relaxInnerArcs(RelaxationList list, long lanes) {
+    long improvedRows = 0;
+    for (long columns = findColumns(lanes & -1L >>> -format.laneCount());
+        columns != 0;
+        columns &= columns - 1) {
+      int count = relaxColumn(list, Long.numberOfTrailingZeros(columns));
+      for (int index = 0; index < count; index++) {
+        improvedRows |= 1L << list.heads[index];
+      }
+    }
+    innerArcCount += list.size;
+    list.size = 0;
+    return improvedRows;
   }
 
   /** Sets the priorities of the {@code count} improvements in that column. */
