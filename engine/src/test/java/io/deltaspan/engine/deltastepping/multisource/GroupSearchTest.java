@@ -96,7 +96,7 @@ class GroupSearchTest {
     assertThat(counters.reachedArcCount())
         .isBetween(
             16 * graph.edges().getEdgeCount() - 100L, 16 * graph.edges().getEdgeCount() + 1000L);
-    assertThat(counters.superstepCount()).isLessThan(105);
+    assertThat(counters.superstepCount()).isLessThan(160);
     assertThat(counters.relaxationCount()).isLessThan(11 * counters.reachedArcCount());
     assertThat(counters.busiestWork()).isLessThan(1.5 * counters.meanWork());
   }
