@@ -32,6 +32,7 @@ final class WhatIfScenario {
    * @param storedParts as written
    * @param cellParts as a reader sees them
    * @param work the swept arcs of all sources
+   * @param scannedArcCount of the searches of the top graph
    */
   record Run(
       IndexedJobs jobs,
@@ -39,7 +40,8 @@ final class WhatIfScenario {
       MemoryArtifact storedParts,
       PartSource cellParts,
       SourceBatchOutput output,
-      long work) {
+      long work,
+      long scannedArcCount) {
     List<byte[]> parts() {
       return storedParts.listPartIds().stream().sorted().map(storedParts::readPart).toList();
     }
@@ -169,7 +171,8 @@ final class WhatIfScenario {
             ? new PackedCells(batch, jobs.index(), cellCount, plan.storedLevel(), referenceBatch)
             : batch,
         SweepTotals.decodeBatch(jobs.snapshot().layout(), plan, List.of(totals)),
-        nodes.stream().mapToLong(IndexedBatchTasks::countWork).sum());
+        nodes.stream().mapToLong(IndexedBatchTasks::countWork).sum(),
+        nodes.stream().mapToLong(IndexedBatchTasks::countRelaxations).sum());
   }
 
   private static PartSource openIndex(IndexedJobs jobs, Caches caches, int nodeId) {

@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  *       BlockRows}. It needs the group's rows from the level above, and the exits of the sources
  *       that start in the group.
  *   <li>A member's rows in the {@link ReferenceRows reference}, if the batch has one.
+ *   <li>The {@link AffectedSources} of such a batch, and their rows; see {@link TopBlocks}.
  *   <li>The part of a cell, in a batch with {@link PackedCells}.
  *   <li>A <em>chunk</em> of an index part that many nodes need; see {@link ChunkValues}.
  * </ul>
@@ -177,7 +178,7 @@ final class LevelDataflow implements ValueFetcher.Values {
             indexParts,
             fetcher,
             this::listBlockNodeIds);
-    top = new TopBlocks(node, snapshot, indexParts, summary, plan, this);
+    top = new TopBlocks(node, snapshot, indexParts, summary, plan, this, reference);
   }
 
   ValueFetcher getFetcher() {
@@ -242,6 +243,9 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   private CompletableFuture<InputRows> pullRows(int level, int group, int from, int to) {
     Key parent = findParentKey(level, group, from, false);
+    if (parent.level() == topLevel && top.searchesOnlyAffected()) {
+      return top.fetchRows(parent.output(), from, to);
+    }
     return fetchBlocks(parent.level(), parent.group(), parent.output(), from, to)
         .thenApply(
             values ->
@@ -519,7 +523,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     return inputs.whenComplete((_, _) -> recordPhase(cause, level, System.nanoTime()));
   }
 
-  private int findGroup(int level, int source) {
+  int findGroup(int level, int source) {
     return sourceGroups[level - CELL_LEVEL][source];
   }
 

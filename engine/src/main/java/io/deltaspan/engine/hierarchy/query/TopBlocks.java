@@ -1,34 +1,56 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import static io.deltaspan.engine.hierarchy.query.BlockRows.NO_BASELINE;
+import static io.deltaspan.engine.hierarchy.query.DistanceRows.BLOCK_WIDTH;
+
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.TopGraph;
 import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.StageNode;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Computes the blocks of the top graph for a {@link LevelDataflow}. */
+/**
+ * Computes the rows of the top graph's members for a {@link LevelDataflow}. It searches either all
+ * sources in blocks, or only the {@link AffectedSources}, each as a value of its own.
+ */
 final class TopBlocks {
   /** The state and the result of one search of the top graph. */
   static final int SEARCH_BYTES_PER_WORD = 48;
+
+  /** The level of the key of a block's affected sources, a {@link BitSet}. */
+  private static final int AFFECTED_LEVEL = -4;
+
+  /** The level of the key of a changed member's rows for one source that is not affected. */
+  private static final int REPAIRED_LEVEL = -5;
+
+  /** The same for any member and an affected source, whose rank in its block is the group. */
+  private static final int SEARCHED_LEVEL = -6;
 
   private final StageNode node;
   private final SnapshotLayout snapshot;
   private final PartSource indexParts;
   private final IndexSummary summary;
   private final IndexedBatchPlan plan;
-  private final ChunkValues cores;
+  private final LevelDataflow dataflow;
+  private final @Nullable AffectedSources affected;
   private final TopSearchers searchers;
+  private final ChunkValues cores;
   private final int topLevel;
   private final int blockWidth;
   private final int blockCount;
-  private final LevelDataflow dataflow;
   private final LongAdder scannedArcCount = new LongAdder();
   private final FutureCache<Integer, TopSearch> topGraph = new FutureCache<>();
+  private final FutureCache<Integer, BitSet> affectedByBlock = new FutureCache<>();
+  private final FutureCache<Integer, List<byte[]>> rowsBySource = new FutureCache<>();
 
   TopBlocks(
       StageNode node,
@@ -36,16 +58,22 @@ final class TopBlocks {
       PartSource indexParts,
       IndexSummary summary,
       IndexedBatchPlan plan,
-      LevelDataflow dataflow) {
+      LevelDataflow dataflow,
+      @Nullable ReferenceRows reference) {
     this.node = node;
     this.snapshot = snapshot;
     this.indexParts = indexParts;
     this.summary = summary;
     this.plan = plan;
     this.dataflow = dataflow;
+    affected =
+        reference != null && AffectedSources.isApplicable(summary, reference)
+            ? new AffectedSources(node, snapshot, indexParts, summary, plan, dataflow, reference)
+            : null;
     topLevel = summary.levels.size();
-    blockWidth = Math.min(plan.blockWidths()[topLevel], plan.sourceAddresses().length);
-    blockCount = Math.ceilDiv(plan.sourceAddresses().length, blockWidth);
+    int sourceCount = plan.sourceAddresses().length;
+    blockWidth = affected != null ? 1 : Math.min(plan.blockWidths()[topLevel], sourceCount);
+    blockCount = Math.ceilDiv(sourceCount, blockWidth);
     searchers = TopSearchers.create(node);
     cores =
         new ChunkValues(
@@ -56,10 +84,54 @@ final class TopBlocks {
             _ -> searchers.listNodeIds(blockCount));
   }
 
+  /** Returns whether the members get their rows from {@link #fetchRows} instead of from blocks. */
+  boolean searchesOnlyAffected() {
+    return affected != null;
+  }
+
+  /** Returns a member's rows. Those that equal the reference's are only named. */
+  CompletableFuture<InputRows> fetchRows(int member, int from, int to) {
+    return FutureCache.collectResults(
+            IntStream.range(from, to).mapToObj(source -> fetchRows(member, source)).toList())
+        .thenApply(rows -> new InputRows(rows, 1, to - from));
+  }
+
+  private CompletableFuture<BlockRows> fetchRows(int member, int source) {
+    int lane = source % BLOCK_WIDTH;
+    return affectedByBlock
+        .getFuture(
+            source - lane,
+            from -> fetchValue(new Key(AFFECTED_LEVEL, 0, from, 0)).thenApply(BitSet::valueOf))
+        .thenCompose(
+            lanes -> {
+              int changedMember = getAffected().findChangedMember(summary.top.members.get(member));
+              if (!lanes.get(lane) && changedMember < 0) {
+                return CompletableFuture.completedFuture(getAffected().createUnchangedRows());
+              }
+              Key key =
+                  lanes.get(lane)
+                      ? new Key(SEARCHED_LEVEL, lanes.get(0, lane).cardinality(), source, member)
+                      : new Key(REPAIRED_LEVEL, 0, source, changedMember);
+              return fetchValue(key).thenApply(rows -> BlockRows.createComplete(NO_BASELINE, rows));
+            });
+  }
+
+  private CompletableFuture<byte[]> fetchValue(Key key) {
+    return dataflow.getFetcher().fetchValue(key.pack());
+  }
+
+  private AffectedSources getAffected() {
+    return Objects.requireNonNull(affected);
+  }
+
   /** Returns the owners of a block of the top graph, or of a key of {@link #computeValue}. */
   int[] listOwnerIds(Key key) {
     if (key.level() == ChunkValues.CORE_LEVEL) {
       return cores.listOwnerIds(key);
+    }
+    if (key.level() != topLevel) {
+      int listCount = Math.ceilDiv(plan.sourceAddresses().length, BLOCK_WIDTH);
+      return searchers.listRankOwnerIds(key.source() / BLOCK_WIDTH, listCount, key.group());
     }
     // A block as wide as those of the last level is searched on a node that needs its rows.
     return plan.blockWidths()[topLevel] == plan.blockWidths()[topLevel - 1]
@@ -68,16 +140,45 @@ final class TopBlocks {
   }
 
   CompletableFuture<byte[]> computeValue(Key key) {
-    return cores.computeValue(key);
+    int lane = key.source() % BLOCK_WIDTH;
+    return switch (key.level()) {
+      case AFFECTED_LEVEL -> {
+        // This node will search the block's first affected sources.
+        var _ = getSearch();
+        yield getAffected()
+            .getBlock(key.source())
+            .thenApply(block -> block.listAffected().toByteArray());
+      }
+      case REPAIRED_LEVEL ->
+          getAffected()
+              .getBlock(key.source() - lane)
+              .thenApply(block -> block.rowsBySource().get(lane).orElseThrow().get(key.output()));
+      case SEARCHED_LEVEL ->
+          rowsBySource
+              .getFuture(key.source(), source -> searchSources(source, source + 1, rows -> rows))
+              .thenApply(rows -> rows.get(key.output()));
+      default -> cores.computeValue(key);
+    };
   }
 
   /** Completes {@code block} for the sources {@code from} to {@code to}, exclusive. */
   CompletableFuture<GroupBlock> computeBlock(GroupBlock block, int from, int to) {
+    return searchSources(
+        from,
+        to,
+        rows -> {
+          block.completeSearch(rows);
+          return block;
+        });
+  }
+
+  /** Applies {@code finisher} to the encoded rows of each member, on the search's worker. */
+  private <T> CompletableFuture<T> searchSources(
+      int from, int to, Function<List<byte[]>, T> finisher) {
     CompletableFuture<List<TopSearch.Start>> starts =
         FutureCache.collectResults(
             IntStream.range(from, to).mapToObj(dataflow::fetchStart).toList());
-    CompletableFuture<TopSearch> search =
-        topGraph.getFuture(0, _ -> LevelDataflow.loadPart(this::loadSearch));
+    CompletableFuture<TopSearch> search = getSearch();
     long wordCount =
         summary.top.size.vertexCount() * snapshot.weightFormat().toDistanceLayout().getWordCount();
     return CompletableFuture.allOf(starts, search)
@@ -92,10 +193,14 @@ final class TopBlocks {
                       long startNanos = System.nanoTime();
                       TopSearch.Result result = search.join().searchBlock(starts.join());
                       scannedArcCount.add(result.scannedArcCount());
-                      block.completeSearch(result.memberRows());
+                      T finished = finisher.apply(result.memberRows());
                       node.recordPhase("search top", startNanos);
-                      return block;
+                      return finished;
                     }));
+  }
+
+  private CompletableFuture<TopSearch> getSearch() {
+    return topGraph.getFuture(0, _ -> LevelDataflow.loadPart(this::loadSearch));
   }
 
   private TopSearch loadSearch() {
@@ -121,5 +226,10 @@ final class TopBlocks {
   void close() {
     cores.close();
     topGraph.close();
+    affectedByBlock.close();
+    rowsBySource.close();
+    if (affected != null) {
+      affected.close();
+    }
   }
 }

@@ -34,6 +34,14 @@ record TopSearchers(int[] nodeIds, int nodeWorkerCount) {
     return listOwnerIds(block * nodeCount / blockCount, nodeCount);
   }
 
+  /**
+   * Returns the owners of a search in one of {@code listCount} lists, whose lengths are unknown.
+   * The first searches of list i are on node i, and later ones on every {@code listCount}-th node.
+   */
+  int[] listRankOwnerIds(int list, int listCount, int rank) {
+    return listOwnerIds(list + rank / nodeWorkerCount * listCount, nodeIds.length);
+  }
+
   private int countNodes(int searchCount) {
     return Math.min(nodeIds.length, Math.ceilDiv(searchCount, nodeWorkerCount));
   }

@@ -1,0 +1,63 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import io.deltaspan.engine.hierarchy.build.BuiltPart;
+import io.deltaspan.format.DistanceLayout;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The groups that differ between two indexes. For a source outside them, it decides from their
+ * earlier distances alone whether all distances in the other groups stay equal
+ * (journal/affected-sources.md).
+ *
+ * <p>They do if the terminals of the {@link JoinedCores} keep theirs. No distance has decreased if
+ * no path through the new cores is shorter than a terminal's distance. None has increased if every
+ * terminal whose distance came through the earlier cores from a strictly closer terminal still gets
+ * it that way, and all paths of length 0 between terminals remain: by induction on the distance,
+ * every section of an earlier shortest path in these groups then has a replacement.
+ */
+final class ChangedRegion {
+  private final JoinedCores earlier;
+  private final JoinedCores current;
+  private final int groupCount;
+  private final boolean hasEqualInterface;
+
+  /** Both lists have the same groups. */
+  ChangedRegion(
+      List<BuiltPart> earlierGroups,
+      List<BuiltPart> currentGroups,
+      DistanceLayout layout,
+      boolean directed) {
+    earlier = new JoinedCores(earlierGroups, layout, directed);
+    current = new JoinedCores(currentGroups, layout, directed);
+    groupCount = currentGroups.size();
+    hasEqualInterface = current.hasInterfaceOf(earlier);
+  }
+
+  int countEarlierRows(int group) {
+    return earlier.countRows(group);
+  }
+
+  /**
+   * Returns one source's new distances in each group, unless its distances outside the groups may
+   * have changed.
+   */
+  Optional<List<long[]>> repairDistances(List<long[]> earlierDistances) {
+    if (!hasEqualInterface) {
+      return Optional.empty();
+    }
+    long[] terminalDistances = earlier.gatherTerminals(earlierDistances);
+    JoinedCores.Search after = current.new Search();
+    JoinedCores.Search before = earlier.new Search();
+    if (!after.confirmDistances(terminalDistances) || !before.confirmDistances(terminalDistances)) {
+      return Optional.empty();
+    }
+    BitSet lost = before.listDerivedTerminals();
+    lost.andNot(after.listDerivedTerminals());
+    return lost.isEmpty()
+        ? Optional.of(IntStream.range(0, groupCount).mapToObj(after::selectDistances).toList())
+        : Optional.empty();
+  }
+}
