@@ -21,6 +21,7 @@ import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.transport.NettyEndpoint;
+import io.deltaspan.transport.exchange.ExchangeGroup;
 import io.deltaspan.transport.exchange.ExchangeService;
 import io.deltaspan.transport.exchange.GroupMember;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Passes the control plane's calls to each job's type, and starts its stages on this node. */
 public final class NodeStageDriver implements StageDriver {
@@ -156,17 +158,21 @@ public final class NodeStageDriver implements StageDriver {
     long budgetBytes = (long) (memoryShare * memoryBytes);
     Priority priority = assignment.job().request().priority();
     PriorityGate gate = executor.getPriorityGate();
+    ExchangeGroup group =
+        exchanges.openGroup(
+            assignment.artifactId(),
+            members,
+            assignment.participants().stream()
+                .mapToLong(
+                    record -> (long) (memoryShare * record.memoryBytes()) / record.threadCount())
+                .min()
+                .orElseThrow());
+    IntStream.range(0, members.size())
+        .filter(member -> assignment.participants().get(member).isSlow())
+        .forEach(group::avoidRelay);
     StageExecution execution =
         new StageExecution(
-            exchanges.openGroup(
-                assignment.artifactId(),
-                members,
-                assignment.participants().stream()
-                    .mapToLong(
-                        record ->
-                            (long) (memoryShare * record.memoryBytes()) / record.threadCount())
-                    .min()
-                    .orElseThrow()),
+            group,
             stages,
             workerListener,
             assignment.job().steps().size(),

@@ -110,6 +110,9 @@ public interface Exchange {
    */
   default void openConnections() {}
 
+  /** Makes this node route its later frames around the node of {@code rank}, where it can. */
+  default void avoidRelay(int rank) {}
+
   /** Throws if the computation was aborted. Long local phases call this now and then. */
   void checkAborted();
 

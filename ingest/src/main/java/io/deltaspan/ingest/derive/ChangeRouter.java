@@ -27,8 +27,8 @@ import java.util.function.Function;
 
 /**
  * Moves each row that names an edge id to the workers of the edge's cells. The rows of a sorted
- * file fill their pages of the edge directory, so their parser looks them up. Other rows first meet
- * at the worker of their shard.
+ * file fill their pages of the edge directory, so their parser looks them up. Other rows, and those
+ * of a slow parser, first meet at the worker of their shard.
  */
 final class ChangeRouter implements ChangeTable.Router {
   // The columns of a routed row. Without reverse weights in the update, it has only the first two.
@@ -55,20 +55,21 @@ final class ChangeRouter implements ChangeTable.Router {
   private final Worker worker;
   private final Exchange exchange;
   private final LoadMemory memory;
-  private final Function<ChangeTable, int[]> cellAssigner;
+  private final Function<ChangeTable, SnapshotDeriver.Assignment> assigner;
   private final int cellCount;
   private final EdgeDirectory directory;
   private final RowViolations violations;
   private final List<RowPartitions> routedTables = new ArrayList<>();
   private BaseSnapshot base;
+  private boolean delegatesLookups;
 
   ChangeRouter(
       Worker worker,
       LoadMemory memory,
       BaseSnapshot base,
-      Function<ChangeTable, int[]> cellAssigner,
+      Function<ChangeTable, SnapshotDeriver.Assignment> assigner,
       RowViolations violations) {
-    this.cellAssigner = cellAssigner;
+    this.assigner = assigner;
     this.worker = worker;
     this.memory = memory;
     this.base = base;
@@ -94,7 +95,9 @@ final class ChangeRouter implements ChangeTable.Router {
   @Override
   public void routeRows(ChangeTable table, Consumer<Consumer<long[][]>> producer) {
     if (routedTables.isEmpty()) {
-      base = base.withRankOfCell(cellAssigner.apply(table));
+      SnapshotDeriver.Assignment assignment = assigner.apply(table);
+      base = base.withRanks(assignment.rankOfCell(), assignment.rankOfEdgeShard());
+      delegatesLookups = assignment.delegatesLookups();
     }
     worker.reportProgress("finding the changed edges", 0);
     int batchLength =
@@ -172,7 +175,7 @@ final class ChangeRouter implements ChangeTable.Router {
 
     @Override
     public void sendRows(int shard, long[][] chunk, int start, int end) {
-      if (end - start < MIN_BATCH_LENGTH) {
+      if (delegatesLookups || end - start < MIN_BATCH_LENGTH) {
         sender.sendRows(cellCount + shard, chunk, start, end);
         return;
       }

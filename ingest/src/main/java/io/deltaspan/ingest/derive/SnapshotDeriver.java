@@ -71,6 +71,14 @@ public final class SnapshotDeriver {
       SnapshotColumns columns,
       List<String> notes) {}
 
+  /**
+   * The division of the work after the parsing.
+   *
+   * @param delegatesLookups whether this worker is so slow that it only sends its rows to the
+   *     workers of their directory shards. The other components are the same on all workers
+   */
+  public record Assignment(int[] rankOfCell, int[] rankOfEdgeShard, boolean delegatesLookups) {}
+
   /** A large derivation drops the removed rows once there is more than one per this many edges. */
   private static final int EDGES_PER_CLOSED_EDGE = 16;
 
@@ -118,7 +126,7 @@ public final class SnapshotDeriver {
   /**
    * Collective: applies the files of a validated {@code request}.
    *
-   * @param cellAssigner collective: returns the rank of each cell, once the first table is parsed
+   * @param assigner collective: called once the first table is parsed
    */
   public static Result deriveSnapshot(
       Worker worker,
@@ -126,10 +134,10 @@ public final class SnapshotDeriver {
       BaseSnapshot initialBase,
       LoadRequest request,
       InputReader.NodeContext context,
-      Function<ChangeTable, int[]> cellAssigner) {
+      Function<ChangeTable, Assignment> assigner) {
     List<String> notes = new ArrayList<>();
     RowViolations violations = new RowViolations(worker.getExchange());
-    ChangeRouter router = new ChangeRouter(worker, memory, initialBase, cellAssigner, violations);
+    ChangeRouter router = new ChangeRouter(worker, memory, initialBase, assigner, violations);
     TableReader reader = new TableReader(worker, context, memory, request);
     ChangeReader changes = new ChangeReader(reader, initialBase, router, notes);
     List<ChangeTable> tables = changes.readTables();

@@ -30,8 +30,8 @@ public record BaseSnapshot(
     PartSource parts,
     int[] rankOfCell,
     int[] rankOfEdgeShard) {
-  public BaseSnapshot withRankOfCell(int[] ranks) {
-    return new BaseSnapshot(layout, textIds, schema, columns, parts, ranks, rankOfEdgeShard);
+  public BaseSnapshot withRanks(int[] cellRanks, int[] edgeShardRanks) {
+    return new BaseSnapshot(layout, textIds, schema, columns, parts, cellRanks, edgeShardRanks);
   }
 
   BaseSnapshot withSchema(InputSchema newSchema) {

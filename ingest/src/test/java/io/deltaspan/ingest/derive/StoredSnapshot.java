@@ -223,11 +223,12 @@ record StoredSnapshot(
                     base,
                     request,
                     createContext(directory, WORKER_COUNT),
-                    // As after a slow node's parsing, every cell moves to another worker.
+                    // As after rank 0 has parsed slowly: cells and shards move to other workers.
                     _ ->
-                        IntStream.of(base.rankOfCell())
-                            .map(rank -> (rank + 1) % WORKER_COUNT)
-                            .toArray()));
+                        new SnapshotDeriver.Assignment(
+                            rotateRanks(base.rankOfCell()),
+                            rotateRanks(base.rankOfEdgeShard()),
+                            worker.getExchange().getRank() == 0)));
     Set<Integer> written = output.listPartIds();
     return new StoredSnapshot(
         directory,
@@ -479,5 +480,9 @@ record StoredSnapshot(
               }
             })
         .getFirst();
+  }
+
+  private static int[] rotateRanks(int[] ranks) {
+    return IntStream.of(ranks).map(rank -> (rank + 1) % WORKER_COUNT).toArray();
   }
 }

@@ -36,6 +36,7 @@ import io.deltaspan.jobs.load.LoadSpec;
 import io.deltaspan.jobs.stage.CellAssigner;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.schema.ColumnRole;
 import java.util.Arrays;
@@ -44,6 +45,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -238,19 +240,21 @@ public final class DeriveJob extends LoadJob {
         shares ->
             context.assignParts(
                 stage.artifactId(), 0, cellCosts, shares, CellAssigner.Order.CONTIGUOUS);
+    // The workers parse consecutive chunks at once, so a sorted file needs its shards spread.
+    Function<Map<Integer, Double>, int[]> shardAssigner =
+        shares ->
+            context.assignParts(
+                stage.artifactId(),
+                layers.findEdgeShardPart(0),
+                shardCosts,
+                shares,
+                CellAssigner.Order.INTERLEAVED);
     BaseSnapshot base =
         openBase(
             detail,
             context.getReader().openArtifact(stage.artifactId()),
             cellAssigner.apply(Map.of()),
-            // The workers parse consecutive chunks at once, so a sorted file needs its shards
-            // spread.
-            context.assignParts(
-                stage.artifactId(),
-                layers.findEdgeShardPart(0),
-                shardCosts,
-                Map.of(),
-                CellAssigner.Order.INTERLEAVED));
+            shardAssigner.apply(Map.of()));
     SnapshotDeriver.Result result =
         SnapshotDeriver.deriveSnapshot(
             worker,
@@ -259,14 +263,25 @@ public final class DeriveJob extends LoadJob {
             inheritNormalization(detail, request),
             node.withDigester(digester),
             table -> {
+              Exchange exchange = worker.getExchange();
               Map<Integer, Double> shares =
-                  ParseRates.measureShares(worker.getExchange(), node.nodeIdOfRank(), table);
-              if (!shares.isEmpty() && worker.getExchange().getRank() == 0) {
+                  ParseRates.measureShares(exchange, node.nodeIdOfRank(), table);
+              if (shares.isEmpty()) {
+                return new SnapshotDeriver.Assignment(
+                    base.rankOfCell(), base.rankOfEdgeShard(), false);
+              }
+              if (exchange.getRank() == 0) {
                 LOG.info(
                     "these node ids have parsed slowly, and write this share of their cells: {}",
                     shares);
               }
-              return shares.isEmpty() ? base.rankOfCell() : cellAssigner.apply(shares);
+              IntStream.range(0, exchange.getWorkerCount())
+                  .filter(rank -> shares.containsKey(node.nodeIdOfRank()[rank]))
+                  .forEach(exchange::avoidRelay);
+              return new SnapshotDeriver.Assignment(
+                  cellAssigner.apply(shares),
+                  shardAssigner.apply(shares),
+                  ParseRates.delegatesLookups(shares, node.nodeIdOfRank()[exchange.getRank()]));
             });
     Map<ColumnRole, String> columnNames = new TreeMap<>(result.columnNames());
     columnNames.putAll(Objects.requireNonNullElse(detail.columnNames(), Map.of()));

@@ -25,7 +25,15 @@ final class ParseRates {
   /** A node keeps a positive share, since loads are divided by it. */
   private static final double MIN_SHARE = 0.01;
 
+  /** Below this share, a node's lookups take longer than a second shuffle of its rows. */
+  private static final double MIN_SHARE_FOR_LOOKUPS = 0.5;
+
   private ParseRates() {}
+
+  /** Returns whether the node should leave the lookups of its rows to other nodes. */
+  static boolean delegatesLookups(Map<Integer, Double> shares, int nodeId) {
+    return shares.getOrDefault(nodeId, 1.0) < MIN_SHARE_FOR_LOOKUPS;
+  }
 
   /** Collective: returns the share of its cells that each slow node should keep, by node id. */
   static Map<Integer, Double> measureShares(

@@ -169,6 +169,11 @@ public final class TracingExchange implements Exchange {
   }
 
   @Override
+  public void avoidRelay(int rank) {
+    delegate.avoidRelay(rank);
+  }
+
+  @Override
   public void checkAborted() {
     delegate.checkAborted();
     pause.run();

@@ -185,6 +185,15 @@ public final class ExchangeGroup implements AutoCloseable {
     frameRouter.finishSending();
   }
 
+  /** See {@link FrameRouter#avoidRelay}. */
+  public void avoidRelay(int member) {
+    frameRouter.avoidRelay(member);
+  }
+
+  void avoidRelayOfRank(int rank) {
+    avoidRelay(topology.findMember(rank));
+  }
+
   /** Connects to the members through which this one sends or relays dense supersteps. */
   void openConnections() {
     for (int member = 0; member < topology.getMemberCount(); member++) {

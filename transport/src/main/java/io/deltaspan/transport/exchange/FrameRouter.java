@@ -1,6 +1,8 @@
 package io.deltaspan.transport.exchange;
 
 import io.deltaspan.transport.ScalingRules;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -34,6 +36,7 @@ final class FrameRouter {
   /** For each member that has reached its threshold, whether it got a direct connection. */
   private final AtomicReferenceArray<@Nullable Boolean> admissions;
 
+  private final Set<Integer> avoidedRelays = ConcurrentHashMap.newKeySet();
   private int remainingDirectPeerCount;
 
   private final AtomicLong earliestRelayedSuperstep = new AtomicLong(Long.MAX_VALUE);
@@ -73,7 +76,24 @@ final class FrameRouter {
     long threshold =
         tuning.directWeight() + (long) tuning.directWeight() * distance / topology.getMemberCount();
     boolean exceedsThreshold = weight > 0 && trafficWeights.addAndGet(member, weight) >= threshold;
-    return exceedsThreshold && isDirectPeer(member) ? member : topology.findRelay(member);
+    return exceedsThreshold && isDirectPeer(member) ? member : selectRelay(member);
+  }
+
+  private int selectRelay(int member) {
+    int relay = topology.findRelay(member);
+    if (!avoidedRelays.contains(relay)) {
+      return relay;
+    }
+    int opposite = topology.findOppositeRelay(member);
+    return opposite < 0 || avoidedRelays.contains(opposite) ? relay : opposite;
+  }
+
+  /**
+   * Sends later messages along the column first if the row leads to the slow {@code member}. A
+   * relay moves as many bytes for others as for itself, and all workers would wait for it.
+   */
+  void avoidRelay(int member) {
+    avoidedRelays.add(member);
   }
 
   private boolean isDirectPeer(int member) {

@@ -75,6 +75,15 @@ final class GroupTopology {
     return relay < members.size() ? relay : member - column + localColumn;
   }
 
+  /**
+   * Returns the member in the local column and in the row of {@code member}, or -1 if that row is
+   * too short or no relay is needed.
+   */
+  int findOppositeRelay(int member) {
+    int relay = member - member % columnCount + localMember % columnCount;
+    return relay < members.size() && relay != localMember && relay != member ? relay : -1;
+  }
+
   int getLocalThreadCount() {
     return members.get(localMember).threadCount();
   }

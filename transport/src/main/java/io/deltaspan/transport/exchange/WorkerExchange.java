@@ -300,6 +300,11 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
   }
 
   @Override
+  public void avoidRelay(int slowRank) {
+    group.avoidRelayOfRank(slowRank);
+  }
+
+  @Override
   public void checkAborted() {
     group.checkAborted();
   }

@@ -70,4 +70,49 @@ class FrameRouterTest {
         .openConnections();
     assertThat(openedMembers).hasSize(expectedCount).doesNotContain(localMember);
   }
+
+  /** Every seventh member is slow. A frame passes one only if both corners of the grid are. */
+  @ParameterizedTest
+  @CsvSource({"400,1", "400,218", "95,93", "95,8"})
+  void routesAroundSlowRelaysWithinTheGrid(int nodeCount, int localMember) {
+    List<GroupMember> members =
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> new GroupMember("host" + index + ":1", 1))
+            .toList();
+    ExchangeTuning tuning = ExchangeTuning.forMembers(members, 1L << 30, 1);
+    int[] nextHops = new int[nodeCount];
+    ExchangeGroup.Link link =
+        new ExchangeGroup.Link() {
+          @Override
+          public void sendMessage(int member, GroupMessage message) {
+            nextHops[message.destination()] = member;
+          }
+
+          @Override
+          public void close() {}
+        };
+    FrameRouter router =
+        new FrameRouter(new GroupTopology(members, localMember, tuning), tuning, link);
+    IntStream.range(0, nodeCount).filter(member -> member % 7 == 0).forEach(router::avoidRelay);
+    int width = (int) Math.ceil(Math.sqrt(nodeCount));
+    byte[] payload = new byte[tuning.frameBytes()];
+    for (int rank = 0; rank < nodeCount; rank++) {
+      if (rank == localMember) {
+        continue;
+      }
+      router.sendMessage(
+          new GroupMessage(GroupMessage.Kind.FRAME, 0, localMember, rank, payload), 0);
+      List<Integer> corners =
+          IntStream.of(
+                  localMember / width * width + rank % width,
+                  rank / width * width + localMember % width)
+              .filter(corner -> corner < nodeCount && corner != localMember)
+              .boxed()
+              .toList();
+      assertThat(nextHops[rank]).isIn(corners);
+      if (corners.stream().anyMatch(corner -> corner % 7 != 0)) {
+        assertThat(nextHops[rank] % 7).isNotZero();
+      }
+    }
+  }
 }

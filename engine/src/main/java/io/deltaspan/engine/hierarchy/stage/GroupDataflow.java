@@ -310,7 +310,7 @@ final class GroupDataflow implements TaskSet, ValueFetcher.Values {
                         return true;
                       });
             },
-            Math.min(stage.threadCount(), Math.ceilDiv(planner.workerCount(), groupCount)));
+            Math.clamp(planner.workerCount() / groupCount, 1, stage.threadCount()));
     PartBuilder.Output output =
         parts.buildGroup(
             builder,
