@@ -118,6 +118,14 @@ def test_runs_inbound(client, snapshot):
     assert result.get_path("c", "c").vertices == ["c"]
 
 
+@pytest.mark.parametrize(("weight", "bound"), [(5e-324, 5e-324), (2.5e-323, 1.5e-323), (0.1, 0.05)])
+def test_bounds_a_tree_by_at_least_half_its_weight(client, snapshot_name, weight, bound):
+    edges = pd.DataFrame({"from": ["a", "b"], "to": ["b", "c"], "weight": [weight, 1e300]})
+    snapshot = client.load_snapshot(snapshot_name, edges, directed=False, weight_type="float64")
+    result = client.run_mst(snapshot, terminals=["a", "b"])
+    assert (result.total_weight, result.lower_bound) == (weight, bound)
+
+
 def test_connects_terminals(client, snapshot):
     result = client.run_mst(snapshot, terminals=["a", "c"])
     assert sorted(result.get_edges().edge_id) == [0, 1]

@@ -325,7 +325,7 @@ class MstResult(_Result):
 
     @property
     def lower_bound(self) -> float | None:
-        """With terminals, no forest that connects them weighs less."""
+        """With terminals, no forest that connects them weighs less. It is the nearest float."""
         return None if self._summary.lower_bound is None else float(self._summary.lower_bound)
 
     def select_rows(self, *, geometry: bool = False) -> Rows:

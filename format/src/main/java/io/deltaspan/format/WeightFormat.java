@@ -1,6 +1,7 @@
 package io.deltaspan.format;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,15 @@ public record WeightFormat(boolean float64, int decimalCount, @Nullable WordScal
   public String formatSum(BigDecimal sum) {
     boolean rounded = float64 && Double.isFinite(sum.doubleValue());
     return printPlain(rounded ? BigDecimal.valueOf(sum.doubleValue()) : sum);
+  }
+
+  /**
+   * Prints a lower bound on sums. Every sum of doubles is a multiple of {@link Double#MIN_VALUE},
+   * so the bound rises to the next one, instead of being rounded down, possibly to 0.
+   */
+  public String formatLowerBound(BigDecimal bound) {
+    BigDecimal unit = new BigDecimal(Double.MIN_VALUE);
+    return formatSum(float64 ? bound.divide(unit, 0, RoundingMode.CEILING).multiply(unit) : bound);
   }
 
   private static String printPlain(BigDecimal number) {

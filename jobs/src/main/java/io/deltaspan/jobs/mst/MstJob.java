@@ -124,7 +124,7 @@ public final class MstJob implements JobType<MstRequest> {
         null,
         null,
         spec.terminalAddresses() == null ? null : spec.terminalAddresses().length,
-        forest.lowerBound() == null ? null : format.formatSum(forest.lowerBound()),
+        forest.lowerBound() == null ? null : format.formatLowerBound(forest.lowerBound()),
         null);
   }
 
