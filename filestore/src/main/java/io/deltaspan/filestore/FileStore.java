@@ -3,6 +3,7 @@ package io.deltaspan.filestore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,9 @@ public interface FileStore {
 
   Optional<FileInfo> findFile(String key) throws IOException;
 
+  /** Returns the time since the file was written; on object storage, by the server's clock. */
+  Optional<Duration> findAge(String key) throws IOException;
+
   /**
    * Passes the stored bytes of {@code file} from {@code offset} on to {@code reader}. Fails if
    * {@code file} is no longer the current version.
@@ -61,8 +65,8 @@ public interface FileStore {
   /** Does nothing if the file is absent. */
   void deleteFile(String key) throws IOException;
 
-  /** Like {@link #deleteFile}, but sends one request, so none is outstanding after a success. */
-  default void deleteFileWithoutRetry(String key) throws IOException {
+  /** Also runs {@code onUnansweredRequest} if a request may take effect after this call. */
+  default void deleteFile(String key, Runnable onUnansweredRequest) throws IOException {
     deleteFile(key);
   }
 
@@ -98,6 +102,14 @@ public interface FileStore {
   void publishDraft(
       String draftId, String prefix, List<String> partNames, List<String> manifestNames)
       throws IOException;
+
+  /**
+   * Returns a lease while a file of the draft may still appear outside it. No further call of {@link
+   * #publishDraft} publishes a file once the draft is deleted.
+   */
+  default Optional<RequestLease.Status> findPublicationLease(String draftId) throws IOException {
+    return Optional.empty();
+  }
 
   /** Deletes a draft, if it exists, with the files that it has not published. */
   void deleteDraft(String draftId) throws IOException;

@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -77,6 +79,12 @@ public record LocalFileStore(Path root, boolean bypassesCache) implements FileSt
   @Override
   public Optional<FileInfo> findFile(String key) throws IOException {
     return describeFile(key, resolveKey(key));
+  }
+
+  @Override
+  public Optional<Duration> findAge(String key) throws IOException {
+    return FileStatus.findAttributes(resolveKey(key), NOFOLLOW_LINKS)
+        .map(file -> Duration.between(file.lastModifiedTime().toInstant(), Instant.now()));
   }
 
   private static Optional<FileInfo> describeFile(String key, Path path) throws IOException {

@@ -1,5 +1,6 @@
 package io.deltaspan.filestore;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.filestore.FileThreads.Timeout;
 import io.deltaspan.filestore.ParallelCalls.Action;
@@ -114,8 +115,19 @@ public final class PooledFileStore implements FileStore {
   }
 
   @Override
-  public void deleteFileWithoutRetry(String key) throws IOException {
-    runAction(key, store -> store.deleteFileWithoutRetry(key));
+  public void deleteFile(String key, Runnable onUnansweredRequest) throws IOException {
+    try {
+      runAction(key, store -> store.deleteFile(key, onUnansweredRequest));
+    } catch (DeltaspanException failure) {
+      // After a timeout or an interrupt, the call continues.
+      onUnansweredRequest.run();
+      throw failure;
+    }
+  }
+
+  @Override
+  public Optional<Duration> findAge(String key) throws IOException {
+    return runCall(key, store -> store.findAge(key));
   }
 
   @Override
@@ -156,6 +168,11 @@ public final class PooledFileStore implements FileStore {
       String draftId, String prefix, List<String> partNames, List<String> manifestNames)
       throws IOException {
     runAction(prefix, store -> store.publishDraft(draftId, prefix, partNames, manifestNames));
+  }
+
+  @Override
+  public Optional<RequestLease.Status> findPublicationLease(String draftId) throws IOException {
+    return runCall("", store -> store.findPublicationLease(draftId));
   }
 
   @Override

@@ -90,6 +90,7 @@ final class S3Bucket {
     settings
         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
         .addExecutionInterceptor(new S3ReplyValidator())
+        .addExecutionInterceptor(new S3AttemptTracker())
         .addExecutionInterceptor(
             new ExecutionInterceptor() {
               @Override

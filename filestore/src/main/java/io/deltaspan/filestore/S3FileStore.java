@@ -6,21 +6,23 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.SdkPlugin;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.utils.DateUtils;
 
 /**
  * The objects below a prefix of a bucket. The SDK finds the credentials, the region and the
@@ -116,13 +118,30 @@ public final class S3FileStore implements FileStore {
 
   @Override
   public Optional<FileInfo> findFile(String key) throws IOException {
+    return findObject(key).map(object -> new FileInfo(key, object.contentLength(), object.eTag()));
+  }
+
+  /** Without the server's date, a file stays new. */
+  @Override
+  public Optional<Duration> findAge(String key) throws IOException {
+    return findObject(key)
+        .map(
+            object ->
+                object
+                    .sdkHttpResponse()
+                    .firstMatchingHeader("Date")
+                    .map(DateUtils::parseRfc1123Date)
+                    .map(date -> Duration.between(object.lastModified(), date))
+                    .orElse(Duration.ZERO));
+  }
+
+  private Optional<HeadObjectResponse> findObject(String key) throws IOException {
     String objectKey = resolveKey(key);
     try {
-      HeadObjectResponse object =
+      return Optional.of(
           bucket.sendRequest(
               objectKey,
-              client -> client.headObject(head -> head.bucket(bucket.getName()).key(objectKey)));
-      return Optional.of(new FileInfo(key, object.contentLength(), object.eTag()));
+              client -> client.headObject(head -> head.bucket(bucket.getName()).key(objectKey))));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
@@ -181,24 +200,20 @@ public final class S3FileStore implements FileStore {
   }
 
   @Override
-  public void deleteFileWithoutRetry(String key) throws IOException {
-    deleteObject(
-        resolveKey(key),
-        settings ->
-            settings.overrideConfiguration(
-                requests -> requests.retryStrategy(AwsRetryStrategy.doNotRetry())));
+  public void deleteFile(String key, Runnable onUnansweredRequest) throws IOException {
+    S3AttemptTracker.sendRequest(
+        settings -> deleteObject(resolveKey(key), settings), onUnansweredRequest);
   }
 
-  private void deleteObject(String objectKey, SdkPlugin plugin) throws IOException {
+  private void deleteObject(
+      String objectKey, Consumer<AwsRequestOverrideConfiguration.Builder> settings)
+      throws IOException {
     bucket.sendRequest(
         objectKey,
         client ->
             client.deleteObject(
                 delete ->
-                    delete
-                        .bucket(bucket.getName())
-                        .key(objectKey)
-                        .overrideConfiguration(request -> request.addPlugin(plugin))));
+                    delete.bucket(bucket.getName()).key(objectKey).overrideConfiguration(settings)));
   }
 
   @Override
@@ -235,30 +250,50 @@ public final class S3FileStore implements FileStore {
       throws IOException {
     S3FileStore source = openDraft(draftId).openDirectory(prefix);
     S3FileStore target = openDirectory(prefix);
-    ParallelCalls.forEachItem(partNames, name -> target.copyFile(source, name));
-    Set<String> copiedNames =
-        target.listFiles("").stream().map(FileInfo::key).collect(Collectors.toSet());
-    if (!copiedNames.containsAll(partNames) || !hasDraft(draftId)) {
-      throw new DeltaspanException(
-          ErrorCode.UNAVAILABLE,
-          "files of " + getLocation(prefix) + " were deleted while they were published");
-    }
-    for (String name : manifestNames) {
-      target.copyFile(source, name);
+    try (RequestLease lease = new RequestLease(this, DRAFT_PREFIX + draftId)) {
+      // Whoever deletes the draft looks for leases afterwards, so this order misses no copy.
+      if (!hasDraft(draftId)) {
+        throw describeDeletion(prefix);
+      }
+      ParallelCalls.forEachItem(partNames, name -> target.copyFile(source, name, lease));
+      Set<String> copiedNames =
+          target.listFiles("").stream().map(FileInfo::key).collect(Collectors.toSet());
+      if (!copiedNames.containsAll(partNames) || !hasDraft(draftId)) {
+        throw describeDeletion(prefix);
+      }
+      for (String name : manifestNames) {
+        target.copyFile(source, name, lease);
+      }
     }
   }
 
-  private void copyFile(S3FileStore source, String key) throws IOException {
-    bucket.sendRequest(
-        resolveKey(key),
-        client ->
-            client.copyObject(
-                request ->
-                    request
-                        .sourceBucket(bucket.getName())
-                        .sourceKey(source.resolveKey(key))
-                        .destinationBucket(bucket.getName())
-                        .destinationKey(resolveKey(key))));
+  private DeltaspanException describeDeletion(String prefix) {
+    return new DeltaspanException(
+        ErrorCode.UNAVAILABLE,
+        "files of " + getLocation(prefix) + " were deleted while they were published");
+  }
+
+  private void copyFile(S3FileStore source, String key, RequestLease lease) throws IOException {
+    lease.renewIfDue();
+    S3AttemptTracker.sendRequest(
+        settings ->
+            bucket.sendRequest(
+                resolveKey(key),
+                client ->
+                    client.copyObject(
+                        request ->
+                            request
+                                .sourceBucket(bucket.getName())
+                                .sourceKey(source.resolveKey(key))
+                                .destinationBucket(bucket.getName())
+                                .destinationKey(resolveKey(key))
+                                .overrideConfiguration(settings))),
+        lease::recordUnansweredRequest);
+  }
+
+  @Override
+  public Optional<RequestLease.Status> findPublicationLease(String draftId) throws IOException {
+    return RequestLease.findStatus(this, DRAFT_PREFIX + draftId);
   }
 
   @Override

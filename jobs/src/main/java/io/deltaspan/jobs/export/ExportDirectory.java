@@ -7,6 +7,7 @@ import io.deltaspan.common.SystemErrors;
 import io.deltaspan.control.scheduler.Admission;
 import io.deltaspan.filestore.FileStore;
 import io.deltaspan.filestore.FileStore.FileInfo;
+import io.deltaspan.filestore.RequestLease;
 import io.deltaspan.tables.TableFormat;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -104,9 +105,13 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
    * name.
    */
   void requireUnusedName() throws IOException {
-    new NameClaims(store).revokeAbandonedClaims(name);
-    Revocation.requireNoneStalled(store, name);
+    Revocation revocation = new Revocation(store);
+    Optional<RequestLease.Status> copyLease = revocation.revokeAbandonedClaims(name);
+    revocation.requireNoLease(name, copyLease.filter(RequestLease.Status::isStalled));
+    revocation.requireNoLease(
+        name, revocation.findDeletionLease(name).filter(RequestLease.Status::isStalled));
     if (!store.listFiles(name).isEmpty() && findManifest().isEmpty()) {
+      revocation.requireNoLease(name, copyLease);
       throw createConflict(name);
     }
   }
@@ -114,7 +119,7 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
   /** Deletes a draft, and the files that it has published without a manifest. */
   void deleteDraft(String draftId) throws IOException {
     store.deleteDraft(draftId);
-    new NameClaims(store).revokeAbandonedClaims(name);
+    var _ = new Revocation(store).revokeAbandonedClaims(name);
   }
 
   DeltaspanException createConflict(String key) {

@@ -39,9 +39,9 @@ record ExportPublisher(ExportDirectory directory, String draftId) {
         throw failure;
       }
     }
-    Cleanup.runQuietly(
-        directory.getLocation(), () -> getClaims().releaseClaim(directory.name(), draftId));
     Cleanup.runQuietly(directory.getLocation(), () -> getStore().deleteDraft(draftId));
+    Cleanup.runQuietly(
+        directory.getLocation(), () -> getClaims().releaseFinishedClaims(directory.name(), draftId));
   }
 
   /** Adds the manifests to the draft, and returns the claim for its parts. */
@@ -80,12 +80,12 @@ record ExportPublisher(ExportDirectory directory, String draftId) {
               claim.parts().stream().map(Part::name).toList(),
               MANIFEST_NAMES);
     } catch (IOException | DeltaspanException failure) {
-      // A copy may have ended after a cancellation has deleted the others.
+      // A cancellation has left the claim for the copies that were running.
       Cleanup.runQuietly(
           directory.getLocation(),
           () -> {
-            if (!getStore().hasDraft(draftId) && getClaims().acquireClaim(claim)) {
-              getClaims().revokeAbandonedClaims(claim.name());
+            if (!getStore().hasDraft(draftId)) {
+              var _ = new Revocation(getStore()).revokeAbandonedClaims(claim.name());
             }
           });
       throw failure;
@@ -96,29 +96,23 @@ record ExportPublisher(ExportDirectory directory, String draftId) {
   private void claimName(Claim claim) throws IOException {
     String name = claim.name();
     NameClaims claims = getClaims();
-    claims.revokeAbandonedClaims(name);
-    if ((!getStore().listFiles(name).isEmpty() && !claims.hasClaim(name, draftId))
-        || !claims.acquireClaim(claim)) {
+    Revocation revocation = new Revocation(getStore());
+    revocation.requireNoLease(name, revocation.revokeAbandonedClaims(name));
+    boolean hasFiles = !getStore().listFiles(name).isEmpty();
+    List<String> keys = claims.listKeysOfName(name);
+    if ((hasFiles || !keys.isEmpty()) && NameClaims.selectOwnKeys(keys, claim).isEmpty()) {
       throw directory.createConflict(name);
     }
+    String key = claims.writeClaim(claim);
     try {
-      Revocation.requireNone(getStore(), name);
-      if (!claims.hasClaim(name, draftId)) {
-        throw new DeltaspanException(
-            ErrorCode.UNAVAILABLE,
-            "the revocation of an earlier export has deleted the claim of " + name);
-      }
+      revocation.requireNoLease(name, revocation.findDeletionLease(name));
       // A claim is released after its manifest is written, so this order misses no other export.
-      claims.requireNoOverlappingClaim(name, draftId);
+      claims.requireNoOverlappingClaim(claim);
       if (directory.findManifest().isPresent() || hasForeignFile(claim)) {
         throw directory.createConflict(name);
       }
-    } catch (DeltaspanException refusal) {
-      // The claim stays while it is the record of parts that a cancellation must delete.
-      if (claim.selectParts(getStore().listFiles(name)).isEmpty()
-          || getStore().findFile(name + "/" + ExportDirectory.MANIFEST_NAME).isPresent()) {
-        claims.releaseClaim(name, draftId);
-      }
+    } catch (IOException | DeltaspanException refusal) {
+      Cleanup.runQuietly(directory.getLocation(), () -> claims.releaseClaim(key));
       throw refusal;
     }
   }

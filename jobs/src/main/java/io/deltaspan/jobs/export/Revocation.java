@@ -2,116 +2,126 @@ package io.deltaspan.jobs.export;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Hashing;
-import io.deltaspan.filestore.Cleanup;
 import io.deltaspan.filestore.FileStore;
+import io.deltaspan.filestore.FileStore.FileInfo;
+import io.deltaspan.filestore.ParallelCalls;
+import io.deltaspan.filestore.RequestLease;
+import io.deltaspan.filestore.RequestLease.Status;
+import io.deltaspan.jobs.export.NameClaims.Claim;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HexFormat;
-import java.util.UUID;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * One process's deletion of the files that a cancelled export has left under its name. The next
- * export of that name writes the same keys, so a marker holds it up until every such process has
- * ended. The marker precedes the process's check of the claim, and the next export looks for
- * markers after it has acquired its own.
+ * Deletes the claims whose drafts are gone, and the files that such an export has left without a
+ * manifest. The next export of that name writes the same keys, so it waits for every copy and
+ * deletion that may still take effect. A claim stays while its draft has a lease for copies. A lease
+ * for deletions precedes their check of the claims, and the next export looks for one after it has
+ * written its own claim.
  */
-final class Revocation implements AutoCloseable {
-  static final String KEY_PREFIX = NameClaims.DIRECTORY + "/revoking-";
+record Revocation(FileStore store) {
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  /** No deletion starts later. */
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
-
-  /** Outlasts the last deletion's retries, and the 15 minutes for which a signature is valid. */
-  private static final Duration MARKER_LIFETIME = Duration.ofMinutes(25);
-
-  /** An export waits only for a younger marker, since an older one's process may have crashed. */
-  private static final Duration MAX_EXPORT_DELAY = Duration.ofMinutes(1);
-
-  /** The content of a marker that stays until it expires. */
-  private static final String FAILURE_CONTENT = "failed";
-
-  private final FileStore store;
-  private final String markerKey;
-  private final long startNanos = System.nanoTime();
-
-  /** A request that has failed may still arrive, so the marker then stays until it expires. */
-  private volatile boolean hasOutstandingRequest;
-
-  Revocation(FileStore store, String name) throws IOException {
-    this.store = store;
-    markerKey = getKeyPrefix(name) + System.currentTimeMillis() + "-" + UUID.randomUUID();
-    store.writeFile(markerKey, _ -> {});
+  private NameClaims getClaims() {
+    return new NameClaims(store);
   }
 
-  private static String getKeyPrefix(String name) {
-    byte[] digest = Hashing.computeSha256(name.getBytes(StandardCharsets.UTF_8));
-    return KEY_PREFIX + HexFormat.of().formatHex(digest, 0, Long.BYTES) + "-";
+  void revokeAbandonedClaims() throws IOException {
+    for (String key : getClaims().listKeys()) {
+      var _ = revokeIfAbandoned(key);
+    }
+    getClaims().deleteReleasedClaims();
+    RequestLease.deleteEndedLeases(store);
+  }
+
+  /** Revokes those that are in the way of {@code name}, and returns a lease that has kept one. */
+  Optional<Status> revokeAbandonedClaims(String name) throws IOException {
+    Optional<Status> lease = Optional.empty();
+    for (String key : getClaims().listOverlappingKeys(name)) {
+      Optional<Status> previous = lease;
+      lease = revokeIfAbandoned(key).or(() -> previous);
+    }
+    return lease;
+  }
+
+  /** Like {@link #revokeAbandonedClaims(String)}, and briefly waits for running copies. */
+  void awaitRevocation(String name) throws IOException {
+    long deadlineNanos = System.nanoTime() + COPY_TIMEOUT.toNanos();
+    while (revokeAbandonedClaims(name).filter(lease -> !lease.isStalled()).isPresent()
+        && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  Optional<Status> findDeletionLease(String name) throws IOException {
+    return RequestLease.findStatus(store, name);
   }
 
   /**
-   * Fails while a process may still delete files under {@code name}: with {@code UNAVAILABLE} if
-   * that is likely to end soon, and otherwise with {@code CONFLICT}.
+   * Fails if {@code lease} is present: with {@code UNAVAILABLE} if it is likely to end soon, and
+   * otherwise with {@code CONFLICT}.
    */
-  static void requireNone(FileStore store, String name) throws IOException {
-    if (checkMarkers(store, name)) {
-      throw createRefusal(ErrorCode.UNAVAILABLE, store.getLocation(name), Duration.ZERO);
+  void requireNoLease(String name, Optional<Status> lease) {
+    if (lease.isPresent()) {
+      throw new DeltaspanException(
+          lease.get().isStalled() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
+          "a node may still be deleting or copying an earlier export's files in %s; repeat this one after %d minutes, or choose another name"
+              .formatted(
+                  store.getLocation(name), Math.ceilDiv(lease.get().remainingTime().toSeconds(), 60)));
     }
   }
 
-  /** Fails with {@code CONFLICT} if a deletion under {@code name} has failed or is overdue. */
-  static void requireNoneStalled(FileStore store, String name) throws IOException {
-    var _ = checkMarkers(store, name);
-  }
-
-  /** Like {@link #requireNoneStalled}, and returns whether a deletion is under way. */
-  private static boolean checkMarkers(FileStore store, String name) throws IOException {
-    String prefix = getKeyPrefix(name);
-    boolean isUnderWay = false;
-    for (FileStore.FileInfo file : store.listFiles(NameClaims.DIRECTORY)) {
-      if (file.key().startsWith(prefix)) {
-        long startMillis = Long.parseLong(file.key().substring(prefix.length()).split("-", 2)[0]);
-        Duration age = Duration.ofMillis(System.currentTimeMillis() - startMillis);
-        if (age.abs().compareTo(MARKER_LIFETIME) >= 0) {
-          Cleanup.runQuietly(store.getLocation(file.key()), () -> store.deleteFile(file.key()));
-        } else if (file.sizeBytes() > 0 || age.abs().compareTo(MAX_EXPORT_DELAY) > 0) {
-          throw createRefusal(ErrorCode.CONFLICT, store.getLocation(name), age);
-        } else {
-          isUnderWay = true;
-        }
+  /** Returns the lease for which the abandoned claim stays. */
+  private Optional<Status> revokeIfAbandoned(String key) throws IOException {
+    Claim claim = getClaims().findClaim(key).orElse(null);
+    Optional<Status> lease = Optional.empty();
+    if (claim != null && claim.parts().isEmpty()) {
+      lease = store.findPublicationLease(claim.draftId());
+    } else if (claim != null) {
+      if (store.hasDraft(claim.draftId())) {
+        return Optional.empty();
+      }
+      // Without its source, a copy that has not yet started fails.
+      store.deleteDraft(claim.draftId());
+      lease = store.findPublicationLease(claim.draftId());
+      if (hasManifest(claim)) {
+        getClaims().releaseFinishedClaims(claim.name(), claim.draftId());
+        return lease;
+      }
+      List<FileInfo> parts = claim.selectParts(store.listFiles(claim.name()));
+      // Beside all parts, the running copy may be that of a manifest, which needs them.
+      if (!parts.isEmpty() && (lease.isEmpty() || parts.size() < claim.parts().size())) {
+        deleteParts(key, claim, parts);
       }
     }
-    return isUnderWay;
+    if (lease.isEmpty()) {
+      getClaims().releaseClaim(key);
+    }
+    return lease;
   }
 
-  private static DeltaspanException createRefusal(ErrorCode code, String location, Duration age) {
-    return new DeltaspanException(
-        code,
-        "a node may still be deleting a cancelled export from %s; repeat this one after %d minutes, or choose another name"
-            .formatted(location, Math.ceilDiv(MARKER_LIFETIME.minus(age).toSeconds(), 60)));
+  private boolean hasManifest(Claim claim) throws IOException {
+    return store.findFile(claim.name() + "/" + ExportDirectory.MANIFEST_NAME).isPresent();
   }
 
-  void deleteFile(String key) throws IOException {
-    if (System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
-      throw new DeltaspanException(
-          ErrorCode.UNAVAILABLE, "the deletion of " + store.getLocation(key) + " has timed out");
-    }
-    try {
-      store.deleteFileWithoutRetry(key);
-    } catch (DeltaspanException _) {
-      hasOutstandingRequest = true;
-      store.deleteFile(key);
+  private void deleteParts(String claimKey, Claim claim, List<FileInfo> parts) throws IOException {
+    try (RequestLease lease = new RequestLease(store, claim.name())) {
+      // Another export keeps its claim until it has written its manifest, so this order misses none.
+      List<String> keys = getClaims().listKeysOfName(claim.name());
+      if (keys.contains(claimKey)
+          && NameClaims.selectOwnKeys(keys, claim).equals(keys)
+          && !hasManifest(claim)) {
+        deleteFile(claim.name() + "/" + ExportDirectory.SUCCESS_NAME, lease);
+        ParallelCalls.forEachItem(parts, part -> deleteFile(part.key(), lease));
+      }
     }
   }
 
-  @Override
-  public void close() throws IOException {
-    if (hasOutstandingRequest) {
-      store.writeFile(
-          markerKey, output -> output.write(FAILURE_CONTENT.getBytes(StandardCharsets.UTF_8)));
-    } else {
-      store.deleteFile(markerKey);
-    }
+  private void deleteFile(String key, RequestLease lease) throws IOException {
+    lease.renewIfDue();
+    store.deleteFile(key, lease::recordUnansweredRequest);
   }
 }

@@ -324,7 +324,7 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
           for (String draftId : draftIds) {
             getStore().deleteDraft(draftId);
           }
-          new NameClaims(getStore()).revokeAbandonedClaims(name);
+          new Revocation(getStore()).awaitRevocation(name);
         }
         // The manifest is written before the job completes.
         if (spec != null && spec.origin().openDirectory(getStore()).findManifest().isPresent()) {
@@ -345,7 +345,7 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
       return;
     }
     Cleanup.runQuietly(store.getLocation(""), () -> deleteAbandonedDrafts(store, _ -> true));
-    Cleanup.runQuietly(store.getLocation(""), new NameClaims(store)::revokeAbandonedClaims);
+    Cleanup.runQuietly(store.getLocation(""), new Revocation(store)::revokeAbandonedClaims);
   }
 
   /**

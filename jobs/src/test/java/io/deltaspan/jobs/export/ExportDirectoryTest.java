@@ -26,7 +26,6 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,11 +125,10 @@ class ExportDirectoryTest {
   }
 
   @Test
-  @Tag("slow")
   void revokesAClaimThatACrashHasLeftEmpty() throws IOException {
     NameClaims claims = new NameClaims(directory.store());
-    assertThat(claims.acquireClaim(new NameClaims.Claim("monday", "other", List.of()))).isTrue();
-    Files.writeString(root.resolve(directory.store().listFiles(".claims").getFirst().key()), "");
+    String key = claims.writeClaim(new NameClaims.Claim("monday", "other", List.of()));
+    Files.writeString(root.resolve(key), "");
     commitDraft(directory, "d", 1, 10);
     assertThat(root.resolve("monday/_SUCCESS")).exists();
   }

@@ -1,6 +1,7 @@
 package io.deltaspan.jobs.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -8,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.filestore.FileStore;
+import io.deltaspan.filestore.RequestLease;
 import io.deltaspan.filestore.S3FileStore;
 import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.S3Request;
@@ -15,6 +17,8 @@ import io.deltaspan.testing.S3Server;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,6 +40,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ExportPublisherTest {
   private static final List<String> PART_NAMES = List.of("part-0.csv", "part-1.csv");
   private static final String PUBLISHED_PART_DELETION = "^DELETE /[^/]+/[-0-9a-f]+/a/part-0";
+  private static final String GATEWAY_ERROR =
+      "HTTP/1.1 503 Unavailable\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+  private static final String CLOSED_CONNECTION = "";
 
   private static S3Server server;
   private final String url = S3Server.BUCKET_URL + "/" + UUID.randomUUID();
@@ -163,14 +170,27 @@ class ExportPublisherTest {
             refusal -> assertThat(refusal.getCode()).isEqualTo(expectedCode));
   }
 
+  /** Advances the server's clock in the replies that have a file's date. */
+  private static void advanceServerClock(Duration offset) throws IOException {
+    String date = RFC_1123_DATE_TIME.format(ZonedDateTime.now(ZoneOffset.UTC).plus(offset));
+    server.interceptRequests(
+        request ->
+            request.matchesTarget("^HEAD")
+                ? new String(request.forwardToServer(), UTF_8)
+                    .replaceFirst("(?m)^Date: .*", "Date: " + date)
+                    .getBytes(UTF_8)
+                : request.forwardToServer());
+  }
+
   @Test
-  void refusesTheNameAfterACrashDuringACancellation() throws IOException {
-    var _ = new Revocation(store, "a");
-    String key = listKeys().getFirst();
-    store.deleteFile(key);
-    long startMillis = System.currentTimeMillis() - Duration.ofMinutes(2).toMillis();
-    store.writeFile(key.replaceFirst("-\\d{13}-", "-" + startMillis + "-"), _ -> {});
-    requireRefusal(catchThrowable(() -> commitDraft(writeDraft("a", "y"))), ErrorCode.CONFLICT);
+  void refusesTheNameAfterACrashDuringACancellationByTheServersClock() throws IOException {
+    var _ = new RequestLease(store, "a");
+    ExportPublisher next = writeDraft("a", "y");
+    advanceServerClock(Duration.ofMinutes(2));
+    requireRefusal(catchThrowable(() -> commitDraft(next)), ErrorCode.CONFLICT);
+    advanceServerClock(Duration.ofMinutes(26));
+    commitDraft(next);
+    requireOnlyExport("a", "y");
   }
 
   /** A second process revokes the claim and commits while a deletion of the first is under way. */
@@ -194,27 +214,128 @@ class ExportPublisherTest {
     requireOnlyExport("a", "y");
   }
 
-  /** The request's sender has given up on it, and has repeated it with success. */
-  @Test
-  void publishesNothingWhileADelayedDeletionMayArrive() throws IOException {
-    ExportPublisher cancelled = writeDraft("a", "x");
-    interruptCommit(cancelled, "_SUCCESS");
+  /** Withholds the first request that matches {@code target}, and sends {@code reply} instead. */
+  private static AtomicReference<S3Request> withholdRequest(String target, String reply)
+      throws IOException {
     AtomicReference<S3Request> delayed = new AtomicReference<>();
     server.interceptRequests(
         request ->
-            request.matchesTarget(PUBLISHED_PART_DELETION) && delayed.compareAndSet(null, request)
-                ? request.createError(503, "SlowDown")
+            request.matchesTarget(target) && delayed.compareAndSet(null, request)
+                ? reply.getBytes(UTF_8)
                 : request.forwardToServer());
+    return delayed;
+  }
+
+  /** Cancels an export with all its parts, and returns a deletion that has got {@code reply}. */
+  private S3Request cancelExport(String reply) throws IOException {
+    ExportPublisher cancelled = writeDraft("a", "x");
+    interruptCommit(cancelled, "_SUCCESS");
+    AtomicReference<S3Request> delayed = withholdRequest(PUBLISHED_PART_DELETION, reply);
     cancelled.directory().deleteDraft("x");
+    assertThat(delayed.get()).isNotNull();
+    return delayed.get();
+  }
+
+  private void deleteExport(String name) throws IOException {
+    for (FileStore.FileInfo file : store.listFiles(name)) {
+      store.deleteFile(file.key());
+    }
+  }
+
+  @Test
+  void reusesTheNameAfterTheServerHasThrottledADeletion() throws IOException {
+    var _ = cancelExport(GATEWAY_ERROR.replace("Connection", "x-amz-request-id: 1\r\nConnection"));
+    commitDraft(writeDraft("a", "y"));
+    requireOnlyExport("a", "y");
+  }
+
+  @Test
+  @ExpectedFailure("the failure of the commit")
+  void reusesTheNameWhileADelayedDeletionMayArrive() throws IOException {
+    S3Request delayed = cancelExport(GATEWAY_ERROR);
+    ExportPublisher next = writeDraft("a", "y");
+    assertThat(catchThrowable(() -> commitDraft(next))).as("the failure of the commit").isNull();
+    var _ = delayed.forwardToServer();
+    requireOnlyExport("a", "y");
+  }
+
+  @Test
+  void keepsTheNextClaimAfterALateDeletionOfAnEarlierOne() throws IOException {
+    ExportPublisher first = writeDraft("a", "x");
+    AtomicReference<S3Request> delayed = withholdRequest("^DELETE .*/\\.claims/", GATEWAY_ERROR);
+    commitDraft(first);
+    deleteExport("a");
+    ExportPublisher second = writeDraft("a", "y");
+    interruptCommit(second, "part-");
+    var _ = delayed.get().forwardToServer();
+    assertThatThrownBy(() -> commitDraft(writeDraft("a", "z"))).hasMessageContaining("exists");
+    store.deleteDraft("z");
+    commitDraft(second);
+    requireOnlyExport("a", "y");
+  }
+
+  /** The server has read the copy's source before the cancellation, and writes its target later. */
+  @ParameterizedTest
+  @CsvSource({"part-0.csv, y", "_SUCCESS, y", "_manifest.json, x"})
+  void publishesNothingWhileACopyOfACancelledExportRuns(String fileName, String expectedId)
+      throws IOException {
+    ExportPublisher cancelled = writeDraft("a", "x");
+    ExportPublisher next = writeDraft("a", "y");
+    AtomicBoolean hasRun = new AtomicBoolean();
+    AtomicReference<Throwable> failure = new AtomicReference<>();
+    server.interceptRequests(
+        request -> {
+          if (!request.isCopy() || !request.matchesTarget(fileName) || hasRun.getAndSet(true)) {
+            return request.forwardToServer();
+          }
+          String key = "a/" + fileName;
+          byte[] content = store.openDraft("x").findContent(key).orElseThrow();
+          byte[] reply = request.forwardToServer();
+          store.deleteFile(key);
+          cancelled.directory().deleteDraft("x");
+          failure.set(catchThrowable(() -> commitDraft(next)));
+          store.writeFile(key, output -> output.write(content));
+          return reply;
+        });
+    var _ = catchThrowable(() -> commitDraft(cancelled));
+    requireRefusal(failure.get(), ErrorCode.UNAVAILABLE);
+    var _ = catchThrowable(() -> commitDraft(next));
+    store.deleteDraft("y");
+    requireOnlyExport("a", expectedId);
+  }
+
+  /** The bucket's owner removes the export, whose repeated copy may still be running. */
+  @ParameterizedTest
+  @ValueSource(strings = {GATEWAY_ERROR, CLOSED_CONNECTION})
+  void keepsTheNameOfAFinishedExportWhileALateCopyMayArrive(String reply) throws IOException {
+    ExportPublisher first = writeDraft("a", "x");
+    var _ = withholdRequest("^PUT /[^/]+/[-0-9a-f]+/a/part-0", reply);
+    commitDraft(first);
+    store.deleteFile("a/_manifest.json");
+    new Revocation(store).revokeAbandonedClaims();
+    assertThat(listKeys()).contains("a/part-0.csv", "a/part-1.csv");
+    deleteExport("a");
     ExportPublisher next = writeDraft("a", "y");
     requireRefusal(catchThrowable(next.directory()::requireUnusedName), ErrorCode.CONFLICT);
     requireRefusal(catchThrowable(() -> commitDraft(next)), ErrorCode.CONFLICT);
-    assertThat(delayed.get()).isNotNull();
+    advanceServerClock(Duration.ofMinutes(26));
+    commitDraft(next);
+    requireOnlyExport("a", "y");
+  }
+
+  /** The request's sender has given up on it, and has repeated it with success. */
+  @ParameterizedTest
+  @ValueSource(strings = {GATEWAY_ERROR, CLOSED_CONNECTION})
+  void publishesNothingWhileADelayedDeletionMayArrive(String reply) throws IOException {
+    var _ = cancelExport(reply);
+    ExportPublisher next = writeDraft("a", "y");
+    requireRefusal(catchThrowable(next.directory()::requireUnusedName), ErrorCode.CONFLICT);
+    requireRefusal(catchThrowable(() -> commitDraft(next)), ErrorCode.CONFLICT);
     assertThat(store.listFiles("a")).isEmpty();
     commitDraft(writeDraft("b", "z"));
   }
 
-  /** Before the cancellation's marker arrives, the cancelled commit writes its claim again. */
+  /** Before the cancellation's lease arrives, a late request writes the cancelled claim again. */
   @Test
   void keepsAnExportThatWasCommittedBeforeACancellationBeganToDelete() throws IOException {
     ExportPublisher cancelled = writeDraft("a", "x");
@@ -225,7 +346,7 @@ class ExportPublisherTest {
     AtomicBoolean hasRun = new AtomicBoolean();
     server.interceptRequests(
         request -> {
-          if (request.matchesTarget("PUT .*/revoking-") && !hasRun.getAndSet(true)) {
+          if (request.matchesTarget("PUT .*/\\.leases/") && !hasRun.getAndSet(true)) {
             commitDraft(next);
             store.writeFile(claimKey, output -> output.write(claim));
           }
@@ -273,9 +394,7 @@ class ExportPublisherTest {
   @Test
   void reusesANameWhoseClaimsCannotBeDeleted() throws IOException {
     for (String id : List.of("x", "y", "z")) {
-      for (FileStore.FileInfo file : store.listFiles("a")) {
-        store.deleteFile(file.key());
-      }
+      deleteExport("a");
       ExportPublisher export = writeDraft("a", id);
       server.interceptRequests(
           request ->
@@ -289,7 +408,7 @@ class ExportPublisherTest {
     for (String id : List.of("x", "y", "z")) {
       store.deleteDraft(id);
     }
-    new NameClaims(store).revokeAbandonedClaims();
+    new Revocation(store).revokeAbandonedClaims();
     requireOnlyExport("a", "z");
   }
 
@@ -304,6 +423,7 @@ class ExportPublisherTest {
     commitDraft(export);
     endFaults();
     export.directory().deleteDraft("x");
+    new Revocation(store).revokeAbandonedClaims();
     requireOnlyExport("a", "x");
   }
 }
