@@ -8,6 +8,7 @@ import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.VertexRange;
+import io.deltaspan.ingest.input.ChangeTable.ParseSettings;
 import io.deltaspan.ingest.input.ParsedInput.KeyedChunk;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Collectives;
@@ -31,10 +32,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Reads the files of a derivation with the parsers and checks of a load, and with the columns and
@@ -79,7 +79,7 @@ public final class ChangeReader {
     List<ValueTable> updates = new ArrayList<>();
     List<String> names = base.columns().listAttributeNames();
     if (reader.request.hasChange(Change.UPDATE_ATTRIBUTES)) {
-      updates.add(readAttributes(null, names));
+      updates.add(readAttributes(names));
     }
     for (ChangeTable table : tables) {
       if (table.change == Change.UPDATE_WEIGHTS) {
@@ -90,79 +90,77 @@ public final class ChangeReader {
                     .filter(name -> updates.stream().noneMatch(update -> update.hasColumn(name)))
                     .toList());
         if (!linkedNames.isEmpty()) {
-          // Without a default weight, the row of an isolated vertex has an empty field anyway.
-          long[] vertexRowIds =
-              table.options.defaultWeight() == null
-                  ? new long[0]
-                  : Collectives.gatherSorted(
-                      worker.getExchange(), table.vertexRowIds.toLongArray());
-          updates.add(readAttributes(table, linkedNames).markAsWeights(vertexRowIds));
+          updates.add(copyWeights(table, linkedNames));
         }
       }
     }
     return updates;
   }
 
-  /** Returns those of {@code names} that are a weight column of both the load and {@code table}. */
+  /** Returns those of {@code names} that are a weight column of the load, and of a file of {@code table}. */
   private List<String> selectWeightAttributes(ChangeTable table, List<String> names) {
     List<String> selected = new ArrayList<>();
     for (String name : names) {
-      AttributeColumns attribute = new AttributeColumns(List.of(name), false);
-      for (ColumnRole role : List.of(ColumnRole.WEIGHT, ColumnRole.REVERSE_WEIGHT)) {
-        String columnName = table.columnNames.get(role);
-        if (columnName == null
+      AttributeColumns attribute = new AttributeColumns(List.of(name), false, true);
+      for (ColumnRole role : AttributeColumns.WEIGHT_ROLES) {
+        if (!table.columnNames.containsKey(role)
             || base.schema().columns().listNames(role).stream().noneMatch(attribute::hasName)) {
           continue;
         }
-        if (attribute.hasName(columnName)) {
+        Predicate<FileLayout> hasCopy =
+            layout -> attribute.findColumns(layout)[0] == layout.roles().indexOf(role) && layout.hasColumn(role);
+        if (table.hasLayout(hasCopy)) {
           selected.add(name);
-        } else {
+        }
+        if (table.hasLayout(hasCopy.negate())) {
           notes.add(
-              "the attribute %s keeps its values, since the new weights have another column name"
-                  .formatted(name));
+              "the attribute %s keeps its values%s the new weights have another column name"
+                  .formatted(name, table.hasLayout(hasCopy) ? " where" : ", since"));
         }
       }
     }
     return selected;
   }
 
-  /**
-   * Collective: reads the attributes {@code names} from the files and with the options of {@code
-   * weights} or, if that is null, from those of {@code --update-attributes}.
-   */
-  private ValueTable readAttributes(@Nullable ChangeTable weights, List<String> names) {
-    Change change = weights == null ? Change.UPDATE_ATTRIBUTES : weights.change;
-    LoadRequest selected = reader.request.selectChange(change);
+  /** Collective: parses the files of {@code weights} again, for the attributes {@code names}. */
+  private ValueTable copyWeights(ChangeTable weights, List<String> names) {
+    ParseSettings settings = weights.settings;
+    ValueOptions options =
+        settings.options().withAttributes(new AttributeColumns(names, false, true));
+    // Without a default weight, the row of an isolated vertex has an empty field anyway.
+    long[] vertexRowIds =
+        options.defaultWeight() == null
+            ? new long[0]
+            : Collectives.gatherSorted(worker.getExchange(), weights.vertexRowIds.toLongArray());
+    ParsedInput input =
+        reader.withoutDigester().parseFiles(settings.request(), settings.resolver(), options);
+    reader.validateTable(weights.change, input, settings.resolver(), options, new ArrayList<>());
+    return collectAttributes(input, new ParseSettings(settings.request(), settings.resolver(), options))
+        .markAsWeights(vertexRowIds);
+  }
+
+  /** Collective: reads the attributes {@code names} from the files of {@code --update-attributes}. */
+  private ValueTable readAttributes(List<String> names) {
+    LoadRequest selected = reader.request.selectChange(Change.UPDATE_ATTRIBUTES);
     // The option may describe the new weights too.
-    List<String> entries = Objects.requireNonNullElse(selected.columns(), List.of());
-    List<String> idEntries =
-        new ArrayList<>(
-            entries.stream()
+    LoadRequest request =
+        selected.withField(
+            "columns",
+            Stream.ofNullable(selected.columns())
+                .flatMap(List::stream)
                 .filter(entry -> entry.matches("\\s*(edge_id|row_names)\\s*=.*"))
                 .toList());
-    String idName = weights == null ? "" : weights.columnNames.getOrDefault(ColumnRole.EDGE_ID, "");
-    if (weights != null
-        && !entries.isEmpty()
-        && (idEntries.isEmpty()
-            || (!idName.isEmpty()
-                && idEntries.stream().noneMatch(entry -> entry.strip().startsWith("edge_id"))))) {
-      // It may have selected the ids of the weights by their position, or in another spelling.
-      idEntries.add("edge_id=" + idName);
-    }
-    LoadRequest request = selected.withField("columns", idEntries);
     ColumnResolver resolver =
         createResolver(Change.UPDATE_ATTRIBUTES, request, base.schema().columns(), names);
-    ValueOptions options =
-        weights == null
-            ? resolver.getValues()
-            : weights.options.withAttributes(resolver.getValues().attributes()).allowAbsentArcs();
-    ParsedInput input =
-        (weights == null ? reader : reader.withoutDigester())
-            .parseFiles(request, resolver, options);
-    reader.validateTable(
-        change, input, resolver, options, weights == null ? notes : new ArrayList<>());
-    new ChangeValidator(base, request, resolver, input, options).validateAttributes();
-    return ValueTable.collectAttributes(worker.getExchange(), input, options, memory.store());
+    ParsedInput input = reader.readTable(Change.UPDATE_ATTRIBUTES, request, resolver, notes);
+    return collectAttributes(input, new ParseSettings(request, resolver, resolver.getValues()));
+  }
+
+  private ValueTable collectAttributes(ParsedInput input, ParseSettings settings) {
+    new ChangeValidator(base, settings.request(), settings.resolver(), input, settings.options())
+        .validateAttributes();
+    return ValueTable.collectAttributes(
+        worker.getExchange(), input, settings.options(), memory.store());
   }
 
   /** Returns a table for each change of the edges that has rows. Collective. */
@@ -237,7 +235,7 @@ public final class ChangeReader {
     validator.validateTable(change);
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
-    ChangeTable table = new ChangeTable(change, format, input, options);
+    ChangeTable table = new ChangeTable(change, format, input, new ParseSettings(request, resolver, options));
     if (change == Change.ADD_EDGES) {
       collectEdges(request, input, table);
     } else {

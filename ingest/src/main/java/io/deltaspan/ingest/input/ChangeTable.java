@@ -1,10 +1,13 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.api.Change;
+import io.deltaspan.api.LoadRequest;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.ingest.input.ParsedInput.KeyedChunk;
+import io.deltaspan.tables.schema.ColumnResolver;
 import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.FileLayout;
 import io.deltaspan.tables.schema.ValueOptions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -15,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,9 @@ public final class ChangeTable {
      */
     void routeRows(ChangeTable table, Consumer<Consumer<long[][]>> producer);
   }
+
+  /** How the rows were parsed. The same settings give every file the same columns again. */
+  record ParseSettings(LoadRequest request, ColumnResolver resolver, ValueOptions options) {}
 
   /** Replaces the weight of an arc that keeps its old one. */
   public static final long UNCHANGED = -2;
@@ -102,13 +109,12 @@ public final class ChangeTable {
   /** The chunks whose rows name an edge id. */
   final List<KeyedChunk> sources = new ArrayList<>();
 
-  /** The options with which the rows were parsed. */
-  final ValueOptions options;
+  final ParseSettings settings;
 
   private final ParsedInput input;
 
-  ChangeTable(Change change, WeightFormat format, ParsedInput input, ValueOptions options) {
-    this.options = options;
+  ChangeTable(Change change, WeightFormat format, ParsedInput input, ParseSettings settings) {
+    this.settings = settings;
     this.change = change;
     this.format = format;
     this.input = input;
@@ -126,6 +132,10 @@ public final class ChangeTable {
     return change == Change.ADD_EDGES
         ? sources.stream().flatMapToLong(source -> Arrays.stream(source.keys().get()))
         : vertexRowIds.longStream();
+  }
+
+  boolean hasLayout(Predicate<FileLayout> condition) {
+    return input.getColumns().hasLayout(condition);
   }
 
   /** Returns the rows per second that this worker has parsed, or 0 if it has none. */

@@ -394,6 +394,42 @@ class SnapshotColumnsTest {
         .containsExactly(5, 50);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+      -,edge_id,weight ; id,ref,cost 0,1,50 ; ref,id,cost 3,2,60 ; 5 50 60 8
+      -,edge_id,weight ; id,ref,cost 0,1,50 ; id,no,cost 3,2,60  ; 5 50 60 8
+      edge_id,-,weight ; ,id,cost 1,0,50    ; ,id,cost 2,3,60    ; 5 50 60 8
+      edge_id,weight,- ; id,cost,x 1,50,9   ; id,Cost,cost 2,60,9 ; 5 50 7 8
+      weight=cost|fee  ; id,fee 2,60        ; id,cost 1,50       ; 5 50 7 8
+      """)
+  void copiesAnAttributeFromTheColumnsOfEachFilesWeights(
+      String columns, String firstFile, String secondFile, String expectedValues) {
+    List<String> texts = List.of(firstFile, secondFile);
+    StoredSnapshot updated =
+        loadTexts(
+                "u,v,cost\n1,2,5\n2,3,6\n3,1,7\n1,3,8\n",
+                VERTICES,
+                Map.of("directed", true, "attributes", List.of("cost"), "columns", List.of("weight=cost")))
+            .deriveFiles(
+                IntStream.range(0, texts.size())
+                    .mapToObj(
+                        index ->
+                            StoredSnapshot.writeFile(
+                                    directory, index + ".csv", texts.get(index).replace(' ', '\n') + "\n")
+                                .withChange(Change.UPDATE_WEIGHTS))
+                    .toList(),
+                Map.of("columns", List.of(columns.split(",", -1))),
+                1 << 22);
+    assertThat(updated.readRows().get(2L).weight()).isEqualTo("60");
+    assertThat(
+            CellAttributes.readColumn(updated.parts(), 0, updated.columns().getAttribute("cost")))
+        .containsExactly(
+            Arrays.stream(expectedValues.split(" ")).mapToLong(Long::parseLong).toArray());
+  }
+
   @Test
   void keepsTheAttributesOfAClosedEdgeAndSkipsOneThatLacksThem() {
     StoredSnapshot base =

@@ -90,7 +90,7 @@ public final class ParsedChunk {
     reverseWeights =
         new WeightReader(
             ColumnRole.REVERSE_WEIGHT, layout, options, hasReverseWeights ? capacity : 0);
-    attributeColumns = options.attributes().findColumns(layout.header());
+    attributeColumns = options.attributes().findColumns(layout);
     attributes =
         IntStream.range(0, attributeColumns.length)
             .mapToObj(attribute -> new WeightReader(attribute, layout, options, capacity))

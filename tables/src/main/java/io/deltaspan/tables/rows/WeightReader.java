@@ -77,8 +77,7 @@ public final class WeightReader {
     label = tableOptions.attributes().getLabel(attribute);
     isAttribute = true;
     isSigned = tableOptions.attributes().areCoordinates();
-    // Only the attributes of a weight update have this option, and they are copies of its weights.
-    boolean copiesWeight = tableOptions.allowsAbsentArcs();
+    boolean copiesWeight = tableOptions.attributes().copiesWeights();
     allowsNegative = copiesWeight;
     options =
         new ValueOptions(

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +15,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param names each may list alternatives, as in lon|x
  * @param areCoordinates whether the numbers are a longitude and a latitude, and so have a sign
+ * @param copiesWeights whether each is read only from a weight column, by the rules of weights
  */
-public record AttributeColumns(List<String> names, boolean areCoordinates) {
+public record AttributeColumns(List<String> names, boolean areCoordinates, boolean copiesWeights) {
   public static final AttributeColumns NONE = new AttributeColumns(List.of(), false);
 
   /** The index of an attribute that a header lacks. */
   public static final int NO_COLUMN = -1;
 
   public static final List<String> AXES = List.of("longitude", "latitude");
+
+  public static final List<ColumnRole> WEIGHT_ROLES =
+      List.of(ColumnRole.WEIGHT, ColumnRole.REVERSE_WEIGHT);
 
   private static final int MAX_ATTRIBUTE_COUNT = 32;
   private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{N} _:.-]{0,39}");
@@ -30,6 +35,10 @@ public record AttributeColumns(List<String> names, boolean areCoordinates) {
   private static final Pattern RESERVED_NAME =
       Pattern.compile(
           "(?i)(route_)?(source|target)|vertex|edge_id|predecessor|sequence|rank|geometry");
+
+  public AttributeColumns(List<String> names, boolean areCoordinates) {
+    this(names, areCoordinates, false);
+  }
 
   /** Validates the value of {@code --attributes}. */
   public static AttributeColumns parse(@Nullable List<String> names) {
@@ -54,9 +63,24 @@ public record AttributeColumns(List<String> names, boolean areCoordinates) {
 
   /** Returns the column index of each attribute, or {@link #NO_COLUMN}. */
   public int[] findColumns(List<String> header) {
+    return findColumns(header, _ -> true);
+  }
+
+  /** Like {@link #findColumns(List)}, and considers {@link #copiesWeights}. */
+  public int[] findColumns(FileLayout layout) {
+    IntPredicate isEligible =
+        column -> !copiesWeights || WEIGHT_ROLES.stream().anyMatch(role -> layout.roles().indexOf(role) == column);
+    return findColumns(layout.header(), isEligible);
+  }
+
+  private int[] findColumns(List<String> header, IntPredicate isEligible) {
     return names.stream()
         .mapToInt(
-            name -> ColumnNames.findColumns(header, name).stream().findFirst().orElse(NO_COLUMN))
+            name ->
+                ColumnNames.findColumns(header, name).stream()
+                    .filter(isEligible::test)
+                    .findFirst()
+                    .orElse(NO_COLUMN))
         .toArray();
   }
 
@@ -65,10 +89,10 @@ public record AttributeColumns(List<String> names, boolean areCoordinates) {
     return areCoordinates ? AXES.get(attribute) : "attribute " + names.get(attribute);
   }
 
-  /** Throws unless {@code header} has all attributes, or else at least one, and none twice. */
+  /** Throws unless {@code header} has all attributes, or else at least one, and none twice. A file need not have a copy of a weight. */
   public void validateHeader(List<String> header, boolean needsAll) {
     boolean hasAny = Arrays.stream(findColumns(header)).anyMatch(column -> column != NO_COLUMN);
-    for (int attribute = 0; attribute < names.size(); attribute++) {
+    for (int attribute = 0; !copiesWeights && attribute < names.size(); attribute++) {
       int matchCount = ColumnNames.findColumns(header, names.get(attribute)).size();
       if (matchCount > 1 || (matchCount == 0 && (needsAll || !hasAny))) {
         throw new InvalidRowException(

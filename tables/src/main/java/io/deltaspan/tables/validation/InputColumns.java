@@ -154,7 +154,7 @@ public final class InputColumns {
     Set<String> names = new LinkedHashSet<>(earlierNames);
     validateLayouts(
         layout -> {
-          String name = layout.getColumnName(attributes.findColumns(layout.header())[attribute]);
+          String name = layout.getColumnName(attributes.findColumns(layout)[attribute]);
           for (String other : names) {
             if (ColumnNames.differInCurrency(name, other)) {
               throw new InvalidRowException(
