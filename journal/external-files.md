@@ -6,7 +6,7 @@
 
 | Step | Export | Backup |
 |---|---|---|
-| Claim, by an exclusive creation | The name, before the first file appears under it | The number, which the catalog then records with the state |
+| Claim | The name, before the first file appears under it | The number, by an exclusive creation, which the catalog then records with the state |
 | Write | Into a draft | The parts that the location lacks |
 | Check against the job's record | The parts' names and total size; on S3 again after the copies | All parts of the captured artifacts |
 | Commit | The manifest | The manifest |
@@ -18,7 +18,7 @@
 | When an export claims | At its start, an interrupted export would block other clusters for a day, and a foreign file that appears meanwhile would look like its own | At its commit. The loser has written its draft in vain, as before |
 | Where the claim is | Under the name, a directory could not be published by one rename | `.claims/`, with names that are prefixes of each other for nested exports |
 | Nested names | A lock covers one process | Both claim and then look. The inner export yields, and the outer one retries |
-| A local claim | A hard link is atomic with its content, but SMB and most FUSE mounts have none | `O_EXCL`. A claim that stays incomplete for 10 s counts as abandoned. Revoking it at once could hit one that was being written |
+| The key of a claim | One key per name with an exclusive creation came first, and [a late deletion removed the next claim](bugs/late-deletion-removes-claim.md) | A new key for each attempt, and a listing after it is written |
 | The order of backups | Number first and capture later gives a new state an old number. Refusing a second backup breaks scripts | One log entry for both, and a job starts the earlier ones of its location first |
 | A hung location | One pool per store lets one mount inside it hold all threads | A share per location |
 

@@ -83,14 +83,14 @@ public final class ChangeReader {
     }
     for (ChangeTable table : tables) {
       if (table.change == Change.UPDATE_WEIGHTS) {
-        List<String> linkedNames =
+        AttributeColumns copies =
             selectWeightAttributes(
                 table,
                 names.stream()
                     .filter(name -> updates.stream().noneMatch(update -> update.hasColumn(name)))
                     .toList());
-        if (!linkedNames.isEmpty()) {
-          updates.add(copyWeights(table, linkedNames));
+        if (copies.copiesWeights()) {
+          updates.add(copyWeights(table, copies));
         }
       }
     }
@@ -98,35 +98,33 @@ public final class ChangeReader {
   }
 
   /** Returns those of {@code names} that are a weight column of the load, and of a file of {@code table}. */
-  private List<String> selectWeightAttributes(ChangeTable table, List<String> names) {
+  private AttributeColumns selectWeightAttributes(ChangeTable table, List<String> names) {
     List<String> selected = new ArrayList<>();
+    List<ColumnRole> roles = new ArrayList<>();
     for (String name : names) {
-      AttributeColumns attribute = new AttributeColumns(List.of(name), false, true);
-      for (ColumnRole role : AttributeColumns.WEIGHT_ROLES) {
+      AttributeColumns attribute = new AttributeColumns(List.of(name), false);
+      for (ColumnRole role : List.of(ColumnRole.WEIGHT, ColumnRole.REVERSE_WEIGHT)) {
         if (!table.columnNames.containsKey(role)
             || base.schema().columns().listNames(role).stream().noneMatch(attribute::hasName)) {
           continue;
         }
-        Predicate<FileLayout> hasCopy =
-            layout -> attribute.findColumns(layout)[0] == layout.roles().indexOf(role) && layout.hasColumn(role);
-        if (table.hasLayout(hasCopy)) {
+        if (table.hasLayout(layout -> attribute.namesRole(layout, role))) {
           selected.add(name);
-        }
-        if (table.hasLayout(hasCopy.negate())) {
+          roles.add(role);
+        } else {
           notes.add(
-              "the attribute %s keeps its values%s the new weights have another column name"
-                  .formatted(name, table.hasLayout(hasCopy) ? " where" : ", since"));
+              "the attribute %s keeps its values, since the new weights have another column name"
+                  .formatted(name));
         }
       }
     }
-    return selected;
+    return new AttributeColumns(selected, false, roles);
   }
 
-  /** Collective: parses the files of {@code weights} again, for the attributes {@code names}. */
-  private ValueTable copyWeights(ChangeTable weights, List<String> names) {
+  /** Collective: parses the files of {@code weights} again, for the attributes {@code copies}. */
+  private ValueTable copyWeights(ChangeTable weights, AttributeColumns copies) {
     ParseSettings settings = weights.settings;
-    ValueOptions options =
-        settings.options().withAttributes(new AttributeColumns(names, false, true));
+    ValueOptions options = settings.options().withAttributes(copies);
     // Without a default weight, the row of an isolated vertex has an empty field anyway.
     long[] vertexRowIds =
         options.defaultWeight() == null

@@ -399,14 +399,15 @@ class SnapshotColumnsTest {
       delimiter = ';',
       textBlock =
           """
-      -,edge_id,weight ; id,ref,cost 0,1,50 ; ref,id,cost 3,2,60 ; 5 50 60 8
-      -,edge_id,weight ; id,ref,cost 0,1,50 ; id,no,cost 3,2,60  ; 5 50 60 8
-      edge_id,-,weight ; ,id,cost 1,0,50    ; ,id,cost 2,3,60    ; 5 50 60 8
-      edge_id,weight,- ; id,cost,x 1,50,9   ; id,Cost,cost 2,60,9 ; 5 50 7 8
-      weight=cost|fee  ; id,fee 2,60        ; id,cost 1,50       ; 5 50 7 8
+      -,edge_id,weight ; id,ref,cost 0,1,50 ; ref,id,cost 3,2,60
+      -,edge_id,weight ; id,ref,cost 0,1,50 ; id,no,cost 3,2,60
+      edge_id,-,weight ; ,id,cost 1,0,50    ; ,id,cost 2,3,60
+      edge_id,weight,- ; id,cost,x 1,50,9   ; id,Cost,cost 2,60,9
+      weight=cost|fee  ; id,fee 2,60        ; id,cost 1,50
+      edge_id,weight   ; 2,60               ; id,cost 1,50
       """)
   void copiesAnAttributeFromTheColumnsOfEachFilesWeights(
-      String columns, String firstFile, String secondFile, String expectedValues) {
+      String columns, String firstFile, String secondFile) {
     List<String> texts = List.of(firstFile, secondFile);
     StoredSnapshot updated =
         loadTexts(
@@ -426,8 +427,7 @@ class SnapshotColumnsTest {
     assertThat(updated.readRows().get(2L).weight()).isEqualTo("60");
     assertThat(
             CellAttributes.readColumn(updated.parts(), 0, updated.columns().getAttribute("cost")))
-        .containsExactly(
-            Arrays.stream(expectedValues.split(" ")).mapToLong(Long::parseLong).toArray());
+        .containsExactly(5, 50, 60, 8);
   }
 
   @Test

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -15,18 +14,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param names each may list alternatives, as in lon|x
  * @param areCoordinates whether the numbers are a longitude and a latitude, and so have a sign
- * @param copiesWeights whether each is read only from a weight column, by the rules of weights
+ * @param copiedRoles if not empty, the weight column that each copies, whatever its name in a file
  */
-public record AttributeColumns(List<String> names, boolean areCoordinates, boolean copiesWeights) {
+public record AttributeColumns(List<String> names, boolean areCoordinates, List<ColumnRole> copiedRoles) {
   public static final AttributeColumns NONE = new AttributeColumns(List.of(), false);
 
   /** The index of an attribute that a header lacks. */
   public static final int NO_COLUMN = -1;
 
   public static final List<String> AXES = List.of("longitude", "latitude");
-
-  public static final List<ColumnRole> WEIGHT_ROLES =
-      List.of(ColumnRole.WEIGHT, ColumnRole.REVERSE_WEIGHT);
 
   private static final int MAX_ATTRIBUTE_COUNT = 32;
   private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{N} _:.-]{0,39}");
@@ -37,7 +33,11 @@ public record AttributeColumns(List<String> names, boolean areCoordinates, boole
           "(?i)(route_)?(source|target)|vertex|edge_id|predecessor|sequence|rank|geometry");
 
   public AttributeColumns(List<String> names, boolean areCoordinates) {
-    this(names, areCoordinates, false);
+    this(names, areCoordinates, List.of());
+  }
+
+  public boolean copiesWeights() {
+    return !copiedRoles.isEmpty();
   }
 
   /** Validates the value of {@code --attributes}. */
@@ -63,25 +63,24 @@ public record AttributeColumns(List<String> names, boolean areCoordinates, boole
 
   /** Returns the column index of each attribute, or {@link #NO_COLUMN}. */
   public int[] findColumns(List<String> header) {
-    return findColumns(header, _ -> true);
-  }
-
-  /** Like {@link #findColumns(List)}, and considers {@link #copiesWeights}. */
-  public int[] findColumns(FileLayout layout) {
-    IntPredicate isEligible =
-        column -> !copiesWeights || WEIGHT_ROLES.stream().anyMatch(role -> layout.roles().indexOf(role) == column);
-    return findColumns(layout.header(), isEligible);
-  }
-
-  private int[] findColumns(List<String> header, IntPredicate isEligible) {
     return names.stream()
         .mapToInt(
-            name ->
-                ColumnNames.findColumns(header, name).stream()
-                    .filter(isEligible::test)
-                    .findFirst()
-                    .orElse(NO_COLUMN))
+            name -> ColumnNames.findColumns(header, name).stream().findFirst().orElse(NO_COLUMN))
         .toArray();
+  }
+
+  /** Like {@link #findColumns(List)}, and considers {@link #copiedRoles}. */
+  public int[] findColumns(FileLayout layout) {
+    return copiesWeights()
+        ? copiedRoles.stream().mapToInt(layout.roles()::indexOf).toArray()
+        : findColumns(layout.header());
+  }
+
+  /** Returns whether the column of {@code role} is among the best matches of a name. */
+  public boolean namesRole(FileLayout layout, ColumnRole role) {
+    int column = layout.roles().indexOf(role);
+    return names.stream()
+        .anyMatch(name -> ColumnNames.findColumns(layout.header(), name).contains(column));
   }
 
   /** Returns the name by which messages refer to an attribute. */
@@ -89,10 +88,10 @@ public record AttributeColumns(List<String> names, boolean areCoordinates, boole
     return areCoordinates ? AXES.get(attribute) : "attribute " + names.get(attribute);
   }
 
-  /** Throws unless {@code header} has all attributes, or else at least one, and none twice. A file need not have a copy of a weight. */
+  /** Throws unless {@code header} has all attributes, or else at least one, and none twice. A copy of a weight needs no name. */
   public void validateHeader(List<String> header, boolean needsAll) {
     boolean hasAny = Arrays.stream(findColumns(header)).anyMatch(column -> column != NO_COLUMN);
-    for (int attribute = 0; !copiesWeights && attribute < names.size(); attribute++) {
+    for (int attribute = 0; !copiesWeights() && attribute < names.size(); attribute++) {
       int matchCount = ColumnNames.findColumns(header, names.get(attribute)).size();
       if (matchCount > 1 || (matchCount == 0 && (needsAll || !hasAny))) {
         throw new InvalidRowException(
