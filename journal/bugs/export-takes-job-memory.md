@@ -25,4 +25,4 @@ and a stage keeps its encoders from running.
 **Not reproduced on real processes.** On one node with nearly the least memory that admission accepts, a search (330 MiB) and a tree (208 MiB) of `random` at scale 20 completed in their first attempt.
 Six exports at 100 KiB/s had been started before each, of which four and one were still running at the end.
 
-**Gap.** Two reviewers found the replacing tests less strict: none runs a job to its tenth attempt, so the link between the attempt's number, the pool and the reads has no test.
+**The whole chain.** Two reviewers found those tests less strict, since none ran a job to its tenth attempt. `JobTypeRegistrationTest.completesAJobWhoseMemoryAStalledDownloadHolds` now does, on a whole node, beside a download that never ends.

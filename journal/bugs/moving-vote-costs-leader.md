@@ -9,5 +9,5 @@
   A swap by true joint consensus: a new Ratis leader drops the old half in its first entry, and holding that entry back fails as in Figure 8 of the Raft paper.
 - **What failed.** With 1,500 random walks, the model lost a commit: a generation of five committed on three, one of which was then rolled back, and four logs of the six recovered without a confirmation.
   Its trace removed the sixth voter in an uncommitted entry, which 0.3.0 could do too. A recovery now needs a confirmation unless its logs would suffice without any one of them (`oldDiskHidesNoCommitOfAGenerationThatCompletedAMove`). After a power loss during a move, that can be five of six.
-- **Tests.** `MovingVoteTest` on Ratis. The model has moves, and requires this recovery in each state with one. They replace two expected failures of `VoterManagerTest`, which required that no machine or zone ever has the extra vote; that is impossible.
+- **Tests.** `MovingVoteTest` on Ratis. The model has moves, and requires this recovery in each state with one. Two tests of `VoterManagerTest` require that no machine or zone ever has the extra vote, which would avoid the delay below. They stay as expected failures, although no order of single changes passes them.
 - **Cost.** In this case the new leader comes after the delay for three absent voters, 15 s by default, instead of an election's 1.5 s. A move that 0.3.0 had begun names no predecessor, and ends as before.

@@ -17,6 +17,11 @@ import org.junit.jupiter.api.Test;
 final class MovingVoteTest extends FormedClusterTest {
   @BeforeEach
   void startMove() {
+    startMoveTo(1, 2, 3, 4, 5);
+    cluster.awaitVoters(0, 1, 2, 3, 4, 5);
+  }
+
+  private void startMoveTo(int... voterIndexes) {
     // A leader that is to lose its vote adds the successor, and leaves its removal to the next one.
     waitUntil(
         "the vote is moving",
@@ -27,14 +32,24 @@ final class MovingVoteTest extends FormedClusterTest {
             return true;
           }
           if (leader.index() == 0) {
-            RaftCluster.hasSucceeded(leader.log().changeVoters(getAddresses(1, 2, 3, 4, 5)));
+            RaftCluster.hasSucceeded(leader.log().changeVoters(getAddresses(voterIndexes)));
           } else {
             RaftCluster.hasSucceeded(leader.log().transferLeadership(RaftCluster.getAddress(0)));
           }
           return false;
         });
     cluster.commitCommands(3);
-    cluster.awaitVoters(0, 1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void twoOfFourVotersGoOnWithoutBothHoldersOfTheVote() {
+    cluster.changeVoters(0, 1, 2);
+    startMoveTo(1, 2, 6);
+    cluster.awaitVoters(0, 1, 2, 6);
+    cluster.killNodes(0, 6);
+    cluster.commitCommands(1);
+    cluster.assertNoCommandLost();
+    assertThat(cluster.awaitLeader().log().getVoterAddresses()).isEqualTo(getAddresses(1, 2, 6));
   }
 
   @Test
@@ -107,7 +122,11 @@ final class MovingVoteTest extends FormedClusterTest {
                         .isPresent())
             .boxed()
             .toList();
-    assertThat(masks).filteredOn(mask -> Integer.bitCount(mask) == 3).hasSize(4);
+    // Nodes 0 and 5, and any one other node, are the only three that may be absent.
+    assertThat(masks)
+        .filteredOn(mask -> Integer.bitCount(mask) == 3)
+        .containsExactlyInAnyOrder(0b001110, 0b010110, 0b011010, 0b011100);
+    assertThat(masks).filteredOn(mask -> Integer.bitCount(mask) == 4).hasSize(15);
     assertThat(masks).allMatch(mask -> masks.stream().allMatch(other -> (mask & other) != 0));
   }
 }

@@ -104,8 +104,8 @@ public interface FileStore {
       throws IOException;
 
   /**
-   * Returns a lease while a file of the draft may still appear outside it. No further call of {@link
-   * #publishDraft} publishes a file once the draft is deleted.
+   * Returns a lease while a file of the draft may still appear outside it. No further call of
+   * {@link #publishDraft} publishes a file once the draft is deleted.
    */
   default Optional<RequestLease.Status> findPublicationLease(String draftId) throws IOException {
     return Optional.empty();

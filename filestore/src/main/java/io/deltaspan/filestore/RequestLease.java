@@ -98,7 +98,8 @@ public final class RequestLease implements AutoCloseable {
     long nowNanos = System.nanoTime();
     if (nowNanos - renewalNanos > START_TIMEOUT.toNanos()) {
       throw new DeltaspanException(
-          ErrorCode.UNAVAILABLE, "the lease " + store.getLocation(key) + " was not renewed in time");
+          ErrorCode.UNAVAILABLE,
+          "the lease " + store.getLocation(key) + " was not renewed in time");
     }
     if (nowNanos - renewalNanos > RENEWAL_INTERVAL.toNanos()) {
       writeState(ACTIVE);

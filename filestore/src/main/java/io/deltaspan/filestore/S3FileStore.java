@@ -213,7 +213,10 @@ public final class S3FileStore implements FileStore {
         client ->
             client.deleteObject(
                 delete ->
-                    delete.bucket(bucket.getName()).key(objectKey).overrideConfiguration(settings)));
+                    delete
+                        .bucket(bucket.getName())
+                        .key(objectKey)
+                        .overrideConfiguration(settings)));
   }
 
   @Override

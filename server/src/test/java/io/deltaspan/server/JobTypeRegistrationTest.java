@@ -3,6 +3,7 @@ package io.deltaspan.server;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.ClusterStatus;
@@ -15,6 +16,8 @@ import io.deltaspan.api.JobSubmission;
 import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SnapshotQuery;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.Priority;
 import io.deltaspan.control.model.JobKind;
@@ -33,6 +36,7 @@ import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -52,7 +56,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs a job type that no main source knows, on two nodes and through the HTTP API. */
+/** Runs job types that no main source knows, on whole nodes and through the HTTP API. */
 @Timeout(120)
 class JobTypeRegistrationTest {
   record CountRequest(String snapshot, @Nullable Priority priority, @Nullable Long snapshotId)
@@ -64,7 +68,7 @@ class JobTypeRegistrationTest {
   }
 
   /** Adds up the edges of each worker's cells. */
-  private static final class CountJob implements JobType<CountRequest> {
+  private static class CountJob implements JobType<CountRequest> {
     @Override
     public JobKind getKind() {
       return JobKind.of("count", JobKind.Output.RESULT, false);
@@ -110,7 +114,7 @@ class JobTypeRegistrationTest {
   }
 
   /** One row for each of two cells. */
-  private static final class CellNumbers implements RowSource {
+  private static class CellNumbers implements RowSource {
     @Override
     public ExportPlan planExport(ExportRequest request) {
       List<ExportPlan.CellPieces> cells =
@@ -136,6 +140,44 @@ class JobTypeRegistrationTest {
     }
   }
 
+  /** Needs most of the node's memory, and its export takes a quarter of that and never ends. */
+  private static final class LargeCountJob extends CountJob {
+    private static final long MIN_BUDGET_BYTES = 110 << 20;
+    private static final long PIECE_SIZE_BYTES = 32 << 20;
+
+    @Override
+    public boolean canHalveStage(JobRecord job, int halvingCount) {
+      return false;
+    }
+
+    @Override
+    public StageProgram createProgram(StageContext context) {
+      StageProgram program = super.createProgram(context);
+      return worker -> {
+        if (worker.getMemoryBudgetBytes() < MIN_BUDGET_BYTES) {
+          throw new DeltaspanException(ErrorCode.INSUFFICIENT_CAPACITY, "the budget is too small");
+        }
+        return program.runWorker(worker);
+      };
+    }
+
+    @Override
+    public RowSource openRows(ExportPlanner planner, String jobId, Duration timeout) {
+      return new CellNumbers() {
+        @Override
+        public ExportPlan planExport(ExportRequest request) {
+          ExportPlan.CellPieces cell = new ExportPlan.CellPieces(0, 1 << 20, null, List.of(), null);
+          return new ExportPlan(request, List.of(cell), PIECE_SIZE_BYTES, List.of());
+        }
+
+        @Override
+        public byte[] fetchSplit(ExportPiece split) {
+          return ("cell\n" + "0\n".repeat(1 << 19)).getBytes(UTF_8);
+        }
+      };
+    }
+  }
+
   @TempDir Path directory;
   private final ClusterCredentials credentials = ClusterCredentials.generate();
   private final HttpClient client = HttpClient.newHttpClient();
@@ -154,7 +196,7 @@ class JobTypeRegistrationTest {
     addresses.add("127.0.0.1:" + firstPort);
     addresses.add("127.0.0.1:" + TestNodes.findPortPair(firstPort + 2));
     NodeServer.formatCluster(directory.resolve("node0"));
-    startNodes();
+    startNodes(new CountJob());
     runJob("generate", new GenerateRequest("roads", "transport", 12, 1));
     Snapshot snapshot = fetchJson("GET /v1/snapshots/roads", Snapshot.class);
     String deleteSnapshot = "DELETE /v1/snapshots/roads?snapshot_id=" + snapshot.snapshotId();
@@ -174,7 +216,7 @@ class JobTypeRegistrationTest {
     assertThat(Path.of(export.directory(), "part-0000001.csv")).hasContent("cell\n1\n");
 
     stopNodes();
-    startNodes();
+    startNodes(new CountJob());
 
     assertThat(fetchJson("GET /v1/jobs?kind=count", Job[].class))
         .extracting(Job::jobId)
@@ -187,7 +229,27 @@ class JobTypeRegistrationTest {
     assertThat(sendRequest(deleteSnapshot, Map.of()).statusCode()).isEqualTo(204);
   }
 
-  private void startNodes() {
+  @Test
+  void completesAJobWhoseMemoryAStalledDownloadHolds() throws Exception {
+    addresses.add("127.0.0.1:" + TestNodes.findPortPair(25_900));
+    NodeServer.formatCluster(directory.resolve("node0"));
+    startNodes(new LargeCountJob());
+    runJob("generate", new GenerateRequest("roads", "transport", 12, 1));
+    CountRequest request = new CountRequest("roads", null, null);
+    String exportRequest = "POST /v1/jobs/" + runJob("count", request).jobId() + "/export";
+
+    try (InputStream download =
+        client
+            .send(createRequest(exportRequest, Map.of()), HttpResponse.BodyHandlers.ofInputStream())
+            .body()) {
+      assertThat(download.readNBytes(5)).asString(UTF_8).isEqualTo("cell\n");
+      Job job = runJob("count", request);
+      assertThat(job.metrics().attemptCount()).as("the attempts").isGreaterThanOrEqualTo(10);
+      assertThatIOException().isThrownBy(() -> download.skipNBytes(1 << 30));
+    }
+  }
+
+  private void startNodes(JobType<?> type) {
     for (String address : addresses) {
       NodeConfig config =
           TestNodes.createConfig(
@@ -198,10 +260,10 @@ class JobTypeRegistrationTest {
               address,
               addresses.getFirst(),
               0);
-      nodes.add(NodeServer.start(config, List.of(new CountJob())));
+      nodes.add(NodeServer.start(config, List.of(type)));
     }
     waitUntil(
-        "both nodes are up",
+        "all nodes are up",
         () -> {
           HttpResponse<String> response = sendRequest("GET /v1/cluster", Map.of());
           return response.statusCode() == 200
@@ -228,21 +290,25 @@ class JobTypeRegistrationTest {
     return Json.decode(response.body().getBytes(UTF_8), type);
   }
 
-  /** Sends {@code request}, a method and a path, to the node that is not the leader. */
   private HttpResponse<String> sendRequest(String request, Object body) {
+    return client
+        .sendAsync(createRequest(request, body), HttpResponse.BodyHandlers.ofString())
+        .join();
+  }
+
+  /**
+   * Addresses {@code request}, a method and a path, to the last node. Of two, it is not the leader.
+   */
+  private HttpRequest createRequest(String request, Object body) {
     String[] parts = request.split(" ", 2);
     URI uri = URI.create("http://" + NodeServer.toHttpAddress(addresses.getLast()) + parts[1]);
     HttpRequest.BodyPublisher publisher =
         parts[0].equals("POST")
             ? HttpRequest.BodyPublishers.ofByteArray(Json.encode(body))
             : HttpRequest.BodyPublishers.noBody();
-    return client
-        .sendAsync(
-            HttpRequest.newBuilder(uri)
-                .method(parts[0], publisher)
-                .header("Authorization", "Bearer " + credentials.clientToken())
-                .build(),
-            HttpResponse.BodyHandlers.ofString())
-        .join();
+    return HttpRequest.newBuilder(uri)
+        .method(parts[0], publisher)
+        .header("Authorization", "Bearer " + credentials.clientToken())
+        .build();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.consensus.ReplicatedLog.VoterCheck;
 import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -52,6 +53,21 @@ class VoterManagerTest {
     List<Member> members = TestMembers.createUp(1, 2, 3, 13);
     assertThat(VoterManager.selectVoters(VOTERS, members, Set.of("address3"), 3))
         .containsExactly("address1", "address2", "address13");
+  }
+
+  /** The change passes through the union of the old and the new voters. */
+  @Test
+  @ExpectedFailure("machines of the votes during the change")
+  void movesAVoteWithinTheLastMachineWithoutGivingItTwo() {
+    List<Member> members = TestMembers.createUp(1, 2, 3, 13);
+    List<String> selected = VoterManager.selectVoters(VOTERS, members, Set.of("address3"), 3);
+    assertThat(members)
+        .map(Member::entry)
+        .filteredOn(
+            node -> VOTERS.contains(node.getAddress()) || selected.contains(node.getAddress()))
+        .map(NodeEntry::getMachine)
+        .as("machines of the votes during the change")
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -111,6 +127,18 @@ class VoterManagerTest {
     assertThat(
             VoterManager.selectVoters(FIVE_VOTERS, createInZones("aabbca"), Set.of("address1"), 5))
         .containsExactlyInAnyOrder("address2", "address3", "address4", "address5", "address6");
+  }
+
+  @Test
+  @ExpectedFailure("votes of zone a during the change")
+  void movesAVoteWithinAZoneWithoutGivingItThree() {
+    List<String> votes = new ArrayList<>(FIVE_VOTERS);
+    votes.addAll(
+        VoterManager.selectVoters(FIVE_VOTERS, createInZones("aabbca"), Set.of("address1"), 5));
+    assertThat(List.of("address1", "address2", "address6"))
+        .filteredOn(votes::contains)
+        .as("votes of zone a during the change")
+        .hasSize(2);
   }
 
   @ParameterizedTest

@@ -97,7 +97,10 @@ public final class ChangeReader {
     return updates;
   }
 
-  /** Returns those of {@code names} that are a weight column of the load, and of a file of {@code table}. */
+  /**
+   * Returns those of {@code names} that are a weight column of the load, and of a file of {@code
+   * table}.
+   */
   private AttributeColumns selectWeightAttributes(ChangeTable table, List<String> names) {
     List<String> selected = new ArrayList<>();
     List<ColumnRole> roles = new ArrayList<>();
@@ -133,11 +136,14 @@ public final class ChangeReader {
     ParsedInput input =
         reader.withoutDigester().parseFiles(settings.request(), settings.resolver(), options);
     reader.validateTable(weights.change, input, settings.resolver(), options, new ArrayList<>());
-    return collectAttributes(input, new ParseSettings(settings.request(), settings.resolver(), options))
+    return collectAttributes(
+            input, new ParseSettings(settings.request(), settings.resolver(), options))
         .markAsWeights(vertexRowIds);
   }
 
-  /** Collective: reads the attributes {@code names} from the files of {@code --update-attributes}. */
+  /**
+   * Collective: reads the attributes {@code names} from the files of {@code --update-attributes}.
+   */
   private ValueTable readAttributes(List<String> names) {
     LoadRequest selected = reader.request.selectChange(Change.UPDATE_ATTRIBUTES);
     // The option may describe the new weights too.
@@ -233,7 +239,8 @@ public final class ChangeReader {
     validator.validateTable(change);
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
-    ChangeTable table = new ChangeTable(change, format, input, new ParseSettings(request, resolver, options));
+    ChangeTable table =
+        new ChangeTable(change, format, input, new ParseSettings(request, resolver, options));
     if (change == Change.ADD_EDGES) {
       collectEdges(request, input, table);
     } else {

@@ -413,13 +413,21 @@ class SnapshotColumnsTest {
         loadTexts(
                 "u,v,cost\n1,2,5\n2,3,6\n3,1,7\n1,3,8\n",
                 VERTICES,
-                Map.of("directed", true, "attributes", List.of("cost"), "columns", List.of("weight=cost")))
+                Map.of(
+                    "directed",
+                    true,
+                    "attributes",
+                    List.of("cost"),
+                    "columns",
+                    List.of("weight=cost")))
             .deriveFiles(
                 IntStream.range(0, texts.size())
                     .mapToObj(
                         index ->
                             StoredSnapshot.writeFile(
-                                    directory, index + ".csv", texts.get(index).replace(' ', '\n') + "\n")
+                                    directory,
+                                    index + ".csv",
+                                    texts.get(index).replace(' ', '\n') + "\n")
                                 .withChange(Change.UPDATE_WEIGHTS))
                     .toList(),
                 Map.of("columns", List.of(columns.split(",", -1))),

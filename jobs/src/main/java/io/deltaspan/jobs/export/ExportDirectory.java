@@ -107,11 +107,15 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
   void requireUnusedName() throws IOException {
     Revocation revocation = new Revocation(store);
     Optional<RequestLease.Status> copyLease = revocation.revokeAbandonedClaims(name);
-    revocation.requireNoLease(name, copyLease.filter(RequestLease.Status::isStalled));
-    revocation.requireNoLease(
-        name, revocation.findDeletionLease(name).filter(RequestLease.Status::isStalled));
-    if (!store.listFiles(name).isEmpty() && findManifest().isEmpty()) {
-      revocation.requireNoLease(name, copyLease);
+    List<FileInfo> files = store.listFiles(name);
+    // Waiting for a lease does not help against a finished export.
+    if (files.stream().noneMatch(file -> file.key().endsWith("/" + MANIFEST_NAME))) {
+      revocation.requireNoLease(
+          name, copyLease.filter(lease -> lease.isStalled() || !files.isEmpty()));
+      revocation.requireNoLease(
+          name, revocation.findDeletionLease(name).filter(RequestLease.Status::isStalled));
+    }
+    if (!files.isEmpty() && findManifest().isEmpty()) {
       throw createConflict(name);
     }
   }

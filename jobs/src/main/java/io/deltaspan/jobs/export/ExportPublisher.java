@@ -41,7 +41,8 @@ record ExportPublisher(ExportDirectory directory, String draftId) {
     }
     Cleanup.runQuietly(directory.getLocation(), () -> getStore().deleteDraft(draftId));
     Cleanup.runQuietly(
-        directory.getLocation(), () -> getClaims().releaseFinishedClaims(directory.name(), draftId));
+        directory.getLocation(),
+        () -> getClaims().releaseFinishedClaims(directory.name(), draftId));
   }
 
   /** Adds the manifests to the draft, and returns the claim for its parts. */

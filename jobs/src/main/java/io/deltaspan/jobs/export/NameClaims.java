@@ -110,8 +110,8 @@ record NameClaims(FileStore store) {
   }
 
   /**
-   * Fails if another draft has a claim of the name of {@code claim}, or of one above or below it. An
-   * inner export fails for good, and the others are retried.
+   * Fails if another draft has a claim of the name of {@code claim}, or of one above or below it.
+   * An inner export fails for good, and the others are retried.
    */
   void requireNoOverlappingClaim(Claim claim) throws IOException {
     String prefix = getNamePrefix(claim.name());

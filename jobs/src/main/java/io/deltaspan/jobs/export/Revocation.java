@@ -17,9 +17,9 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Deletes the claims whose drafts are gone, and the files that such an export has left without a
  * manifest. The next export of that name writes the same keys, so it waits for every copy and
- * deletion that may still take effect. A claim stays while its draft has a lease for copies. A lease
- * for deletions precedes their check of the claims, and the next export looks for one after it has
- * written its own claim.
+ * deletion that may still take effect. A claim stays while its draft has a lease for copies. A
+ * lease for deletions precedes their check of the claims, and the next export looks for one after
+ * it has written its own claim.
  */
 record Revocation(FileStore store) {
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(10);
@@ -70,7 +70,8 @@ record Revocation(FileStore store) {
           lease.get().isStalled() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
           "a node may still be deleting or copying an earlier export's files in %s; repeat this one after %d minutes, or choose another name"
               .formatted(
-                  store.getLocation(name), Math.ceilDiv(lease.get().remainingTime().toSeconds(), 60)));
+                  store.getLocation(name),
+                  Math.ceilDiv(lease.get().remainingTime().toSeconds(), 60)));
     }
   }
 
@@ -109,7 +110,8 @@ record Revocation(FileStore store) {
 
   private void deleteParts(String claimKey, Claim claim, List<FileInfo> parts) throws IOException {
     try (RequestLease lease = new RequestLease(store, claim.name())) {
-      // Another export keeps its claim until it has written its manifest, so this order misses none.
+      // Another export keeps its claim until it has written its manifest, so this order misses
+      // none.
       List<String> keys = getClaims().listKeysOfName(claim.name());
       if (keys.contains(claimKey)
           && NameClaims.selectOwnKeys(keys, claim).equals(keys)

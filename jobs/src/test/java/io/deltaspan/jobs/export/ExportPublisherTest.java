@@ -311,6 +311,8 @@ class ExportPublisherTest {
     ExportPublisher first = writeDraft("a", "x");
     var _ = withholdRequest("^PUT /[^/]+/[-0-9a-f]+/a/part-0", reply);
     commitDraft(first);
+    assertThatThrownBy(new ExportDirectory(store, "a", "y")::requireUnusedName)
+        .hasMessageContaining("already exists");
     store.deleteFile("a/_manifest.json");
     new Revocation(store).revokeAbandonedClaims();
     assertThat(listKeys()).contains("a/part-0.csv", "a/part-1.csv");

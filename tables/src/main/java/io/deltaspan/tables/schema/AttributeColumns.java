@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param areCoordinates whether the numbers are a longitude and a latitude, and so have a sign
  * @param copiedRoles if not empty, the weight column that each copies, whatever its name in a file
  */
-public record AttributeColumns(List<String> names, boolean areCoordinates, List<ColumnRole> copiedRoles) {
+public record AttributeColumns(
+    List<String> names, boolean areCoordinates, List<ColumnRole> copiedRoles) {
   public static final AttributeColumns NONE = new AttributeColumns(List.of(), false);
 
   /** The index of an attribute that a header lacks. */
@@ -88,7 +89,10 @@ public record AttributeColumns(List<String> names, boolean areCoordinates, List<
     return areCoordinates ? AXES.get(attribute) : "attribute " + names.get(attribute);
   }
 
-  /** Throws unless {@code header} has all attributes, or else at least one, and none twice. A copy of a weight needs no name. */
+  /**
+   * Throws unless {@code header} has all attributes, or else at least one, and none twice. A copy
+   * of a weight needs no name.
+   */
   public void validateHeader(List<String> header, boolean needsAll) {
     boolean hasAny = Arrays.stream(findColumns(header)).anyMatch(column -> column != NO_COLUMN);
     for (int attribute = 0; !copiesWeights() && attribute < names.size(); attribute++) {
