@@ -5,7 +5,9 @@ import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.SharedThreads;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -28,6 +30,7 @@ public final class IdleExecutor implements AutoCloseable {
   private final MemoryPool memory;
   private final IntSupplier spareProcessorCounter;
   private final Queue<Work> queue = new ArrayDeque<>();
+  private final Set<Object> pauses = new HashSet<>();
   private int threadCount;
   private int runningStepCount;
   private volatile boolean closed;
@@ -46,6 +49,17 @@ public final class IdleExecutor implements AutoCloseable {
       SharedThreads.POOL.execute(this::runQueue);
       threadCount++;
     }
+  }
+
+  /** Starts no step until the result is run. */
+  public synchronized Runnable pauseWork() {
+    Object pause = new Object();
+    pauses.add(pause);
+    return () -> endPause(pause);
+  }
+
+  private synchronized void endPause(Object pause) {
+    pauses.remove(pause);
   }
 
   private void runQueue() {
@@ -84,7 +98,7 @@ public final class IdleExecutor implements AutoCloseable {
 
   /** Reserves a processor and {@code memoryBytes}, or returns null. */
   private synchronized MemoryPool.@Nullable Reservation tryReserve(long memoryBytes) {
-    if (runningStepCount >= spareProcessorCounter.getAsInt()) {
+    if (runningStepCount >= spareProcessorCounter.getAsInt() || !pauses.isEmpty()) {
       return null;
     }
     try {

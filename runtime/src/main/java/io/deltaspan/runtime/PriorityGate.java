@@ -64,17 +64,9 @@ public final class PriorityGate {
     credit.cpuNanos = threadCpuClock.getAsLong();
   }
 
-  boolean hasStages() {
-    return hasStagesFrom(0);
-  }
-
   @SuppressWarnings("EnumOrdinal")
   private boolean isOutranked(Priority priority) {
-    return hasStagesFrom(priority.ordinal() + 1);
-  }
-
-  private boolean hasStagesFrom(int minOrdinal) {
-    for (int index = minOrdinal; index < stageCounts.length(); index++) {
+    for (int index = priority.ordinal() + 1; index < stageCounts.length(); index++) {
       if (stageCounts.get(index) > 0) {
         return true;
       }

@@ -137,11 +137,9 @@ public final class TaskExecutor implements AutoCloseable {
     return idleExecutor;
   }
 
-  /** A collective stage uses all processors, and a task stage needs one for its messages. */
+  /** A collective stage uses all processors. */
   int countSpareProcessors() {
-    return memory.hasStageReservations()
-        ? 0
-        : Math.max(0, threadCount - runningCount.get() - (priorityGate.hasStages() ? 1 : 0));
+    return memory.hasStageReservations() ? 0 : threadCount - runningCount.get();
   }
 
   public int countThreads() {

@@ -39,6 +39,14 @@ public interface TaskSet {
     return false;
   }
 
+  /**
+   * Returns whether the {@link IdleExecutor} may use the threads that this stage leaves unused.
+   * That delays its messages, and slows the tasks that share a core with those threads.
+   */
+  default boolean allowsIdleWork() {
+    return false;
+  }
+
   /** Returns the bytes that the node reserves while the task runs. */
   long estimateMemoryBytes(int taskIndex);
 

@@ -45,6 +45,20 @@ class IdleExecutorTest {
   }
 
   @Test
+  void waitsForTheEndOfEveryPause() throws InterruptedException {
+    Runnable endFirstPause = executor.pauseWork();
+    Runnable endSecondPause = executor.pauseWork();
+    executor.submitWork(0, this::runLastStep);
+    endFirstPause.run();
+    endFirstPause.run();
+    polls.acquire(3);
+    assertThat(stepCount).hasValue(0);
+
+    endSecondPause.run();
+    completions.acquire();
+  }
+
+  @Test
   void waitsForMemory() throws InterruptedException {
     try (var _ = memory.reserveBytes(600, Duration.ZERO)) {
       executor.submitWork(600, this::runLastStep);
@@ -73,11 +87,9 @@ class IdleExecutorTest {
       try (var _ = memory.reserveForStage(100, Duration.ZERO)) {
         assertThat(tasks.countSpareProcessors()).as("beside a collective stage").isZero();
       }
-      var _ = tasks.getPriorityGate().registerStage(Priority.LOW);
-      assertThat(tasks.countSpareProcessors()).as("beside a task stage").isEqualTo(2);
       CompletableFuture<Integer> count =
           tasks.createQueue(Priority.NORMAL).submitTask(0, tasks::countSpareProcessors);
-      assertThat(count.join()).as("beside its task").isEqualTo(1);
+      assertThat(count.join()).as("beside a task").isEqualTo(2);
     }
   }
 

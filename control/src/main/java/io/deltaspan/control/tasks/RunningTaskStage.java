@@ -47,6 +47,7 @@ final class RunningTaskStage {
   private final List<CompletableFuture<Boolean>> changeWaiters = new ArrayList<>();
   private final Future<?> timer;
   private final Runnable endPriority;
+  private final Runnable resumeIdleWork;
   private int rewriteCount;
 
   /** Counts the events that the leader needs to know of. */
@@ -108,6 +109,8 @@ final class RunningTaskStage {
             () -> handleEvent(runner::cancelDuplicates), 0, periodNanos, TimeUnit.NANOSECONDS);
     endPriority =
         services.executor().getPriorityGate().registerStage(assignment.job().request().priority());
+    resumeIdleWork =
+        taskSet.allowsIdleWork() ? () -> {} : services.executor().getIdleExecutor().pauseWork();
   }
 
   private static IntSet collectParts(List<TaskSet.Task> tasks) {
@@ -209,6 +212,7 @@ final class RunningTaskStage {
   void close() {
     timer.cancel(false);
     endPriority.run();
+    resumeIdleWork.run();
     eventThread.execute(
         () -> {
           stopTasks(new DeltaspanException(ErrorCode.UNAVAILABLE, "the stage has ended"));

@@ -31,10 +31,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EntryProgramTest {
   /** The weights of {@code layers} have ties and zeros, and those of {@code transport} hubs. */
   @ParameterizedTest
-  @CsvSource({"transport, false, 1", "transport, true, 2", "layers, false, 3", "layers, true, 4"})
-  void idleWorkSelectsFewerArcsAndMatchesDijkstra(String model, boolean directed, long seed) {
+  @CsvSource({
+    "transport, false, 1, 12, 500",
+    "transport, true, 2, 12, 500",
+    "layers, false, 3, 12, 500",
+    "layers, true, 4, 12, 500",
+    // A selection of several passes, each of several steps.
+    "transport, false, 5, 14, 6000"
+  })
+  void idleWorkSelectsFewerArcsAndMatchesDijkstra(
+      String model, boolean directed, long seed, int scale, int cellSize) {
     SplittableRandom random = new SplittableRandom(seed);
-    TestGraph shape = TestJobs.generateGraph(GraphGenerator.create(model, 12, seed));
+    TestGraph shape = TestJobs.generateGraph(GraphGenerator.create(model, scale, seed));
     long[] weights = shape.edges().weights();
     for (int edge = 0; edge < weights.length; edge++) {
       weights[edge] = Double.doubleToLongBits((double) weights[edge] / 7);
@@ -48,7 +56,8 @@ class EntryProgramTest {
     IndexedJobs jobs =
         buildIndex(
             graph,
-            TestJobs.partitionGraph(graph, new PartitionOptions(PartitionOptions.AUTOMATIC, 500)),
+            TestJobs.partitionGraph(
+                graph, new PartitionOptions(PartitionOptions.AUTOMATIC, cellSize)),
             2,
             LARGE_BUDGET_BYTES);
     long[] sourceIds = graph.drawVertexIds(256, random);

@@ -106,8 +106,8 @@ public final class EntryCompiler implements EntrySource {
       }
       selectorReference =
           new SoftReference<>(new EntryArcSelector(program, listCoreArcs(program, core)));
-    } else if (selector.hasNextPass()) {
-      selector.runPass();
+    } else if (selector.hasNextStep()) {
+      selector.runStep();
     } else {
       selectorReference.clear();
       BitSet selectedArcs = selector.getSelectedArcs();

@@ -29,6 +29,9 @@ public final class EntryArcSelector {
 
   private static final int CORE_ROUND_COUNT = 6;
 
+  /** A step takes about 1 ms once it is compiled. */
+  private static final int BLOCKS_PER_STEP = 64;
+
   private final SweepProgram rounded;
 
   /** Relaxes the arcs between the inputs, which are rounded up. */
@@ -37,7 +40,11 @@ public final class EntryArcSelector {
   private final IntLaneSweep lanes = new IntLaneSweep();
   private final BitSet selected = new BitSet();
   private int margin;
-  private int firstInput;
+  private final int passCount;
+  private int pass;
+
+  /** The next position of the current pass. */
+  private int nextPosition;
 
   /** {@code coreArcs} has, by input, the arcs that enter it from other inputs. */
   public EntryArcSelector(SweepProgram program, SweepArcs coreArcs) {
@@ -67,6 +74,8 @@ public final class EntryArcSelector {
         roundWeights(coreArcs, weight -> Math.ceil(weight * scale * ROUNDING_SLACK));
     core =
         new SweepProgram(0, inputs.length, inputs.length, inputs, inputs, roundedCore, roundedCore);
+    passCount = Math.ceilDiv(inputs.length, IntLaneSweep.WIDE_LENGTH);
+    nextPosition = program.ownedCoreCount();
   }
 
   private static SweepArcs roundWeights(SweepArcs arcs, DoubleUnaryOperator rounding) {
@@ -76,11 +85,11 @@ public final class EntryArcSelector {
         arcs.starts, IntStream.range(0, weights.length).map(arcs::getSlot).toArray(), weights);
   }
 
-  public boolean hasNextPass() {
-    return firstInput < rounded.inputCount();
+  public boolean hasNextStep() {
+    return pass < passCount;
   }
 
-  /** Returns the indexes of the entry arcs among the program's, after the last pass. */
+  /** Returns the indexes of the entry arcs among the program's, after the last step. */
   public BitSet getSelectedArcs() {
     return selected;
   }
@@ -96,9 +105,26 @@ public final class EntryArcSelector {
     return weight;
   }
 
-  /** Selects the arcs of the next inputs, as many as a wide row has lanes. */
-  public void runPass() {
-    lanes.startFromInputs(rounded, firstInput);
+  /** Continues the sweep of as many inputs as a wide row has lanes. */
+  public void runStep() {
+    if (nextPosition == rounded.ownedCoreCount()) {
+      startPass();
+    }
+    int end = rounded.getPositionCount();
+    for (int block = 0; block < BLOCKS_PER_STEP && nextPosition < end; block++) {
+      int to = Math.min(end, (nextPosition | (SweepProgram.BLOCK_LENGTH - 1)) + 1);
+      selectInBlock(nextPosition, to);
+      nextPosition = to;
+    }
+    if (nextPosition == end) {
+      nextPosition = rounded.ownedCoreCount();
+      pass++;
+    }
+  }
+
+  private void startPass() {
+    // With inputs from all sides, the first pass selects most arcs, and later ones test fewer.
+    lanes.startFromInputs(rounded, pass, passCount);
     // Bellman-Ford in alternating directions. Any upper bounds are valid; smaller ones select less.
     for (int round = 0; round < CORE_ROUND_COUNT; round++) {
       for (int index = 0; index < core.inputCount(); index++) {
@@ -106,23 +132,20 @@ public final class EntryArcSelector {
         lanes.relaxWideRows(core, input, input + 1, input);
       }
     }
+  }
+
+  /** The arcs are tested per block, since a later block may reuse the slots of their tails. */
+  private void selectInBlock(int from, int to) {
+    lanes.relaxWideRows(rounded, from, to, rounded.slotCount());
     SweepArcs arcs = rounded.inArcs();
-    for (int from = rounded.ownedCoreCount(), to; from < rounded.getPositionCount(); from = to) {
-      to = Math.min(rounded.getPositionCount(), (from | (SweepProgram.BLOCK_LENGTH - 1)) + 1);
-      lanes.relaxWideRows(rounded, from, to, rounded.slotCount());
-      // The arcs are tested per block, since a later block may reuse the slots of their tails.
-      for (int position = from; position < to; position++) {
-        for (int arc = arcs.starts[position]; arc < arcs.starts[position + 1]; arc++) {
-          if (!selected.get(arc)
-              && lanes.hasDifferenceUpTo(
-                  arcs.getSlot(arc),
-                  rounded.slots()[position],
-                  margin - (int) arcs.getWeight(arc))) {
-            selected.set(arc);
-          }
+    for (int position = from; position < to; position++) {
+      for (int arc = arcs.starts[position]; arc < arcs.starts[position + 1]; arc++) {
+        if (!selected.get(arc)
+            && lanes.hasDifferenceUpTo(
+                arcs.getSlot(arc), rounded.slots()[position], margin - (int) arcs.getWeight(arc))) {
+          selected.set(arc);
         }
       }
     }
-    firstInput += IntLaneSweep.WIDE_LENGTH;
   }
 }

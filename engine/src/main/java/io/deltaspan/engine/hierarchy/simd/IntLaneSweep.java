@@ -77,8 +77,10 @@ public final class IntLaneSweep extends OffsetLaneSweep {
     Arrays.fill(minOffsets, INFINITY);
   }
 
-  /** Prepares wide rows in which lane i has the distance 0 at input {@code firstInput + i} only. */
-  void startFromInputs(SweepProgram program, int firstInput) {
+  /**
+   * Prepares wide rows: lane i has the distance 0 at input {@code firstInput + i * stride} only.
+   */
+  void startFromInputs(SweepProgram program, int firstInput, int stride) {
     rowStride = WIDE_STRIDE;
     int length = FIRST_INDEX + (program.slotCount() + 1) * WIDE_STRIDE;
     offsets = IntArrays.ensureCapacity(offsets, length, 0);
@@ -86,7 +88,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
     Arrays.fill(offsets, length - WIDE_STRIDE, length, INFINITY);
     // Surplus lanes repeat the last input, so that the vector width affects no selection.
     for (int lane = 0; lane < WIDE_LENGTH; lane++) {
-      setOffset(Math.min(firstInput + lane, program.inputCount() - 1), lane, 0);
+      setOffset(Math.min(firstInput + lane * stride, program.inputCount() - 1), lane, 0);
     }
   }
 

@@ -93,6 +93,12 @@ public final class BuildTasks implements TaskSet {
     return stage.keepsLevels() && works.size() > MAX_LOCAL_TASK_COUNT;
   }
 
+  /** A load's idle work should end before its first query, and its upper levels use few threads. */
+  @Override
+  public boolean allowsIdleWork() {
+    return !inputs.isDerived();
+  }
+
   /** Returns the edges of a cell or the arcs of a group, and 0 for stripes. */
   private long countEdges(Unit unit) {
     return unit.level() == 0
