@@ -240,7 +240,6 @@ public final class SourceBatchPart {
 
   /**
    * Returns a part with {@code count} consecutive columns of a stored one, which has no reference.
-   * Its minima are 0.
    */
   public static byte[] readColumns(PartSource batchParts, int partIndex, int first, int count) {
     byte[] table = batchParts.readRange(partIndex, 0, getOffsetPosition(first + count + 1));
@@ -252,7 +251,9 @@ public final class SourceBatchPart {
     for (int column = 0; column <= count; column++) {
       output.putInt(position + readOffset(table, first + column) - start);
     }
-    output.putBytes(new byte[count * Long.BYTES], 0, count * Long.BYTES);
+    int firstMinimum = getOffsetPosition(readSourceCount(table) + 1) + first * Long.BYTES;
+    int minimaLength = count * Long.BYTES;
+    output.putBytes(batchParts.readRange(partIndex, firstMinimum, minimaLength), 0, minimaLength);
     return output.putBytes(batchParts.readRange(partIndex, start, length), 0, length).getArray();
   }
 

@@ -53,9 +53,6 @@ final class BatchMemos {
   private record GroupKey(int batchHash, int from, int to, boolean isStored, boolean prunesSeeds)
       implements PartSource.DerivedKey<GroupMemo> {}
 
-  private record EqualInputsKey(int batchHash, int from, int to, long referenceId)
-      implements PartSource.DerivedKey<SweepMemo<Boolean>> {}
-
   private record CellKey(int batchHash, int sourceCount, IntList targets)
       implements PartSource.DerivedKey<SweepMemo<CellResult>> {}
 
@@ -141,22 +138,6 @@ final class BatchMemos {
   private GroupKey createGroupKey(int level, int group, int from, int to) {
     StoredLevels levels = new StoredLevels(summary, plan.storedLevel());
     return new GroupKey(batchHash, from, to, levels.hasParts(level, group), plan.storedLevel() > 0);
-  }
-
-  /** Returns the inputs of a group whose rows are known to equal those of a reference. */
-  SweepMemo<Boolean> loadEqualInputs(int level, int group, int from, int to, long referenceId) {
-    SweepMemo<Boolean> memo =
-        findEntry(findPart(level, group), new EqualInputsKey(batchHash, from, to, referenceId));
-    return memo != null ? memo : SweepMemo.createEmpty(to - from);
-  }
-
-  void putEqualInputs(int level, int group, int from, long referenceId, SweepMemo<Boolean> memo) {
-    int width = memo.entries().size();
-    putEntry(
-        findPart(level, group),
-        new EqualInputsKey(batchHash, from, from + width, referenceId),
-        memo,
-        (long) BYTES_PER_ENTRY * width);
   }
 
   /** {@code targets} are the local indexes of the cell's table. */

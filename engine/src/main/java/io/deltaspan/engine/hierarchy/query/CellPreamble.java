@@ -39,7 +39,10 @@ final class CellPreamble {
   }
 
   static @Nullable TargetTable readTable(PartSource batchParts, int cellIndex) {
-    ByteReader input = SourceBatchPart.readPreamble(batchParts, cellIndex, Integer.MAX_VALUE);
+    return readTable(SourceBatchPart.readPreamble(batchParts, cellIndex, Integer.MAX_VALUE));
+  }
+
+  static @Nullable TargetTable readTable(ByteReader input) {
     if (input.getRemaining() <= 1) {
       return null;
     }

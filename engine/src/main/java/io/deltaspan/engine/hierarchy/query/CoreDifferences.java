@@ -19,31 +19,22 @@ record CoreDifferences(
     StageNode node,
     DistanceLayout layout,
     IndexedBatchPlan plan,
-    BatchMemos memos,
     LevelDataflow dataflow,
     ReferenceRows reference) {
   private record EarlierRows(int inputCount, InputRows rows) {}
 
   /**
    * Returns a part with the core of each source of the block {@code key}, or with an empty column
-   * if the reference has the same. {@code differences} may lack their baselines.
+   * if the reference has the same. {@code rows} has those of all sources that do not name the reference.
    */
-  CompletableFuture<byte[]> computeCores(Key key, InputRows differences) {
+  CompletableFuture<byte[]> computeCores(Key key, InputRows rows) {
     int level = key.level();
     int from = key.source();
-    int to = from + differences.sourceCount();
-    List<SweepMemo.Input> inputs = dataflow.describeInputs(level, key.group(), from, differences);
-    SweepMemo<Boolean> memo =
-        memos.loadEqualInputs(level, key.group(), from, to, reference.getId());
-    int[] sources =
-        Arrays.stream(memo.listPendingSources(inputs))
-            .filter(source -> inputs.get(source).baselineId() != reference.getId())
-            .toArray();
+    int to = from + rows.sourceCount();
+    int[] sources = rows.listSourcesOutside(reference.getId());
     if (sources.length == 0) {
       return CompletableFuture.completedFuture(encodeCores(new long[to - from][0]));
     }
-    CompletableFuture<InputRows> rows =
-        dataflow.addBaselines(level, key.group(), from, differences, sources);
     CompletableFuture<GroupIndex> group = dataflow.loadGroup(level, key.group());
     CompletableFuture<@Nullable EarlierRows> earlier =
         reference.hasRows(level, key.group())
@@ -53,7 +44,7 @@ record CoreDifferences(
                     reference.fetchRows(level, key.group(), from, to),
                     (index, fetched) -> new EarlierRows(index.program().inputCount(), fetched))
             : CompletableFuture.completedFuture(null);
-    return CompletableFuture.allOf(rows, group, earlier)
+    return CompletableFuture.allOf(group, earlier)
         .thenCompose(
             _ -> {
               SweepProgram program = group.join().program();
@@ -63,13 +54,7 @@ record CoreDifferences(
                   () -> {
                     long startNanos = System.nanoTime();
                     long[][] cores =
-                        subtractCores(program.inputCount(), sources, rows.join(), earlier.join());
-                    int[] equalSources =
-                        Arrays.stream(sources).filter(each -> cores[each].length == 0).toArray();
-                    SweepMemo<Boolean> updated = memo.addResults(inputs, equalSources, _ -> true);
-                    if (updated != null) {
-                      memos.putEqualInputs(level, key.group(), from, reference.getId(), updated);
-                    }
+                        subtractCores(program.inputCount(), sources, rows, earlier.join());
                     byte[] part = encodeCores(cores);
                     node.recordPhase("compare level " + (level + 1), startNanos);
                     return part;

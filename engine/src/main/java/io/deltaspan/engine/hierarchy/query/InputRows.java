@@ -39,6 +39,12 @@ record InputRows(
     return ids;
   }
 
+  /** Returns the ascending sources whose rows are not known to equal {@code baselineId}'s. */
+  int[] listSourcesOutside(long baselineId) {
+    long[] ids = listBaselineIds();
+    return IntStream.range(0, sourceCount).filter(source -> ids[source] != baselineId).toArray();
+  }
+
   /** Returns whether the rows of {@code source} are in an omitted baseline. */
   boolean lacksRows(int source) {
     BlockRows block = blocks.get(source / blockWidth);

@@ -1,5 +1,8 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import io.deltaspan.engine.hierarchy.query.BatchMemos.CellResult;
+import io.deltaspan.format.result.TargetTable;
+import org.jspecify.annotations.Nullable;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.hierarchy.IndexLevel;
@@ -81,6 +84,32 @@ public record ReferenceBatch(PartSource batchParts, PartSource indexParts) {
 
   byte[] readCell(int cell) {
     return batchParts.getDecoded(cell, StoredColumns.CONTENT);
+  }
+
+  /**
+   * Returns each source's result from the reference's {@code part} of a cell, or null if the part
+   * lacks the totals, as a packed one does, or the distances to some of {@code targets}.
+   */
+  static @Nullable List<CellResult> decodeResults(byte[] part, int[] targets) {
+    int[] sources = IntStream.range(0, SourceBatchPart.readSourceCount(part)).toArray();
+    byte[] trailer = SourceBatchPart.readTrailer(part);
+    TargetTable table = CellPreamble.readTable(new ByteReader(SourceBatchPart.readPreamble(part)));
+    long[][] distances =
+        targets.length == 0
+            ? new long[sources.length][0]
+            : table == null ? null : table.selectColumns(sources, targets);
+    if (trailer.length == 0 || distances == null) {
+      return null;
+    }
+    SweepTotals totals = SweepTotals.addEncoded(sources.length, List.of(trailer));
+    List<CellResult> results = new ArrayList<>();
+    for (int source : sources) {
+      int checksum = SourceBatchPart.readColumn(part, source).checksum();
+      long minDistance = SourceBatchPart.readMinimum(part, source);
+      results.add(
+          new CellResult(totals.getSummary(source, minDistance, checksum), distances[source]));
+    }
+    return results;
   }
 
   /**

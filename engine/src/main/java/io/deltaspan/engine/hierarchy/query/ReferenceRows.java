@@ -1,5 +1,11 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import static io.deltaspan.engine.hierarchy.query.LevelDataflow.CELL_LEVEL;
+
+import java.math.BigInteger;
+import java.util.Objects;
+import io.deltaspan.format.result.SourceBatchPart.ColumnReference;
+import org.jspecify.annotations.Nullable;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
@@ -18,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * The rows that each group had in the {@link ReferenceBatch} of a stage. Those of a root are
- * stored. Any other group's are a value of the dataflow on the node of its parent's block, which
+ * The rows that each cell and group had in the {@link ReferenceBatch} of a stage. Those of a root are
+ * stored. All others are a value of the dataflow on the node of its parent's block, which
  * has them as a {@link RowBaseline}, or sweeps the parent again.
  */
 final class ReferenceRows {
@@ -27,6 +33,9 @@ final class ReferenceRows {
   static final int FIRST_OUTPUT = 1 << 21;
 
   private record RowsKey(int level, int group, int from, int to)
+      implements PartSource.DerivedKey<byte[]> {}
+
+  private record SeedsKey(int level, int group, int from, int to)
       implements PartSource.DerivedKey<byte[]> {}
 
   private final StageNode node;
@@ -37,7 +46,7 @@ final class ReferenceRows {
   private final IndexSummary summary;
   private final StoredLevels levels;
   private final BatchMemos memos;
-  private final FutureCache<Key, List<byte[]>> sweeps = new FutureCache<>();
+  private final FutureCache<Key, List<RowBaseline>> sweeps = new FutureCache<>();
   private final FutureCache<RowsKey, byte[]> storedRows = new FutureCache<>();
 
   ReferenceRows(
@@ -62,6 +71,11 @@ final class ReferenceRows {
     return reference.id();
   }
 
+  /** Returns the value that stands for the reference's rows of any block. */
+  BlockRows createUnchangedRows() {
+    return new BlockRows(getId(), null, new int[0], new byte[0]);
+  }
+
   ReferenceBatch getBatch() {
     return new ReferenceBatch(reference.batchParts(), reference.indexParts());
   }
@@ -72,7 +86,7 @@ final class ReferenceRows {
 
   /** Returns false for a group that is open in the reference. */
   boolean hasRows(int level, int group) {
-    return !summary.top.isOpen(level, group);
+    return level == CELL_LEVEL || !summary.top.isOpen(level, group);
   }
 
   /**
@@ -94,7 +108,8 @@ final class ReferenceRows {
    * the end of the batch.
    */
   CompletableFuture<InputRows> fetchRows(int level, int group, int from, int to) {
-    boolean hasParent = level < plan.storedLevel() && !levels.isRoot(level, group);
+    boolean hasParent =
+        level == CELL_LEVEL || (level < plan.storedLevel() && !levels.isRoot(level, group));
     int width = hasParent ? plan.blockWidths()[level + 1] : plan.blockWidths()[level];
     List<CompletableFuture<BlockRows>> blocks = new ArrayList<>();
     for (int first = from; first < to; first += width) {
@@ -123,12 +138,16 @@ final class ReferenceRows {
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
     }
-    return (key.level() > plan.storedLevel() ? collectRows(key) : readRows(key))
+    return computeRows(key)
         .thenApply(
             rows -> {
               reference.batchParts().putDerived(key, rows, rows.length);
               return rows;
             });
+  }
+
+  private CompletableFuture<byte[]> computeRows(RowsKey key) {
+    return key.level() > plan.storedLevel() ? collectRows(key) : readRows(key);
   }
 
   private CompletableFuture<byte[]> readRows(RowsKey key) {
@@ -138,6 +157,7 @@ final class ReferenceRows {
         .thenCompose(
             _ ->
                 node.submitWork(
+                    LevelDataflow.getUrgency(key.level()),
                     reserveRows(group.join().program(), key),
                     () -> {
                       DistanceRows rows = createRows(group.join().program(), key);
@@ -168,6 +188,7 @@ final class ReferenceRows {
         .thenCompose(
             _ ->
                 node.submitWork(
+                    LevelDataflow.getUrgency(key.level()),
                     2 * reserveRows(group.join().program(), key),
                     () -> encodeRows(selectInputs(group.join(), members.join(), sources, key))));
   }
@@ -196,17 +217,98 @@ final class ReferenceRows {
 
   /** Returns the encoded {@link BlockRows} that {@code key} names. */
   CompletableFuture<byte[]> computeValue(Key key) {
-    int member = key.output() - FIRST_OUTPUT;
-    RowBaseline baseline =
-        memos.findBaseline(findMemberPart(key, member), key.source(), findEnd(key));
-    return baseline != null && baseline.stageId() == getId()
-        ? CompletableFuture.completedFuture(baseline.content())
-        : sweeps
-            .getFuture(new Key(key.level(), key.group(), key.source(), 0), this::sweepBlock)
-            .thenApply(memberRows -> memberRows.get(member));
+    return sweepMember(key, key.output() - FIRST_OUTPUT).thenApply(RowBaseline::content);
   }
 
-  private CompletableFuture<List<byte[]>> sweepBlock(Key key) {
+  /** Returns the rows of each member for the block {@code key}; null unless it is shared. */
+  CompletableFuture<List<@Nullable RowBaseline>> fetchBaselines(Key key) {
+    int firstMember = findFirstMember(key.level(), key.group());
+    List<CompletableFuture<@Nullable RowBaseline>> baselines = new ArrayList<>();
+    for (int child = firstMember; child < findFirstMember(key.level(), key.group() + 1); child++) {
+      if (!isShared(key.level() - 1, child)) {
+        baselines.add(CompletableFuture.completedFuture(null));
+      } else if (levels.hasParts(key.level(), key.group())) {
+        baselines.add(sweepMember(key, child - firstMember).thenApply(baseline -> baseline));
+      } else {
+        baselines.add(readMember(key, child - firstMember).thenApply(baseline -> baseline));
+      }
+    }
+    return CompletableFuture.allOf(baselines.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> baselines.stream().<@Nullable RowBaseline>map(CompletableFuture::join).toList());
+  }
+
+  private @Nullable RowBaseline findBaseline(Key key, int member) {
+    RowBaseline baseline =
+        memos.findBaseline(findMemberPart(key, member), key.source(), findEnd(key));
+    return baseline != null && baseline.stageId() == getId() ? baseline : null;
+  }
+
+  private CompletableFuture<RowBaseline> sweepMember(Key key, int member) {
+    RowBaseline cached = findBaseline(key, member);
+    return cached != null
+        ? CompletableFuture.completedFuture(cached)
+        : sweeps
+            .getFuture(new Key(key.level(), key.group(), key.source(), 0), this::sweepBlock)
+            .thenApply(baselines -> baselines.get(member));
+  }
+
+  /** A group without parts has no stored seeds, and its members' rows need no sweep. */
+  private CompletableFuture<RowBaseline> readMember(Key key, int member) {
+    RowBaseline cached = findBaseline(key, member);
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    int child = findFirstMember(key.level(), key.group()) + member;
+    RowsKey rowsKey = new RowsKey(key.level() - 1, child, key.source(), findEnd(key));
+    return computeRows(rowsKey)
+        .thenApply(
+            rows -> memos.putBaseline(findMemberPart(key, member), key.source(), findEnd(key), rows));
+  }
+
+  /** Returns the columns without the core, of a block of a shared group that has parts. */
+  CompletableFuture<List<ColumnReference>> fetchSeedColumns(Key key) {
+    int width = findEnd(key) - key.source();
+    BatchMemos.GroupMemo memo = memos.findGroup(key.level(), key.group(), key.source(), findEnd(key));
+    if (memo != null
+        && memo.columns().entries().stream()
+            .allMatch(entry -> entry != null && entry.input().baselineId() == getId())) {
+      return CompletableFuture.completedFuture(
+          IntStream.range(0, width)
+              .mapToObj(source -> memo.columns().getResult(source).seeds())
+              .toList());
+    }
+    SeedsKey seedsKey = new SeedsKey(key.level(), key.group(), key.source(), findEnd(key));
+    return LevelDataflow.loadPart(
+        () -> {
+          byte[] part =
+              reference.batchParts().getDerived(seedsKey, () -> readSeeds(key), bytes -> bytes.length);
+          return IntStream.range(0, width).mapToObj(lane -> new ColumnReference(part, lane)).toList();
+        });
+  }
+
+  private byte[] readSeeds(Key key) {
+    StoredGroup group = openGroup(key.level(), key.group());
+    byte[] part = readColumns(group, key.source(), findEnd(key));
+    if (group.findParent() != null) {
+      return part;
+    }
+    int coreCount = group.loadIndex().program().inputCount();
+    SourceBatchPart seeds = new SourceBatchPart(findEnd(key) - key.source());
+    for (int lane = 0; lane < findEnd(key) - key.source(); lane++) {
+      SourceBatchPart.Column column = SourceBatchPart.readColumn(part, lane);
+      long[] words = column.distances();
+      long[] rest = Arrays.copyOfRange(words, coreCount * layout.getWordCount(), words.length);
+      seeds.appendColumn(
+          rest,
+          rest.length / layout.getWordCount(),
+          layout.getWordCount(),
+          column.checksum(),
+          SourceBatchPart.readMinimum(part, lane));
+    }
+    return seeds.toByteArray();
+  }
+
+  private CompletableFuture<List<RowBaseline>> sweepBlock(Key key) {
     CompletableFuture<GroupIndex> group = loadGroup(key.level(), key.group());
     CompletableFuture<InputRows> rows =
         fetchRows(key.level(), key.group(), key.source(), findEnd(key));
@@ -216,12 +318,13 @@ final class ReferenceRows {
         .thenCompose(
             _ ->
                 node.submitWork(
+                    LevelDataflow.getUrgency(key.level()),
                     plan.computeReservation(
                         BatchSweeper.estimateGroupBytes(group.join().program())),
                     () -> sweepBlock(key, group.join(), rows.join(), part.join())));
   }
 
-  private List<byte[]> sweepBlock(Key key, GroupIndex group, InputRows rows, byte[] part) {
+  private List<RowBaseline> sweepBlock(Key key, GroupIndex group, InputRows rows, byte[] part) {
     long startNanos = System.nanoTime();
     int coreCount = levels.isRoot(key.level(), key.group()) ? group.program().inputCount() : 0;
     int[] lanes = IntStream.range(0, rows.sourceCount()).toArray();
@@ -241,10 +344,10 @@ final class ReferenceRows {
             checksums,
             searches)
         .verifyChecksums(swept.summaries());
-    List<byte[]> memberRows = new ArrayList<>();
+    List<RowBaseline> memberRows = new ArrayList<>();
     for (byte[] encoded : swept.memberRows()) {
       int memberPart = findMemberPart(key, memberRows.size());
-      memberRows.add(memos.putBaseline(memberPart, key.source(), findEnd(key), encoded).content());
+      memberRows.add(memos.putBaseline(memberPart, key.source(), findEnd(key), encoded));
     }
     node.recordPhase("sweep reference level " + (key.level() + 1), startNanos);
     return memberRows;
@@ -252,11 +355,13 @@ final class ReferenceRows {
 
   /** Reads the columns of at most {@link DistanceRows#BLOCK_WIDTH} sources as a part. */
   private CompletableFuture<byte[]> readColumns(int level, int group, int from, int to) {
-    ColumnKey first = openGroup(level, group).createKey(from);
-    return LevelDataflow.loadPart(
-        () ->
-            SourceBatchPart.readColumns(
-                reference.batchParts(), first.partIndex(), first.sourceInPart(), to - from));
+    return LevelDataflow.loadPart(() -> readColumns(openGroup(level, group), from, to));
+  }
+
+  private byte[] readColumns(StoredGroup group, int from, int to) {
+    ColumnKey first = group.createKey(from);
+    return SourceBatchPart.readColumns(
+        reference.batchParts(), first.partIndex(), first.sourceInPart(), to - from);
   }
 
   private StoredGroup openGroup(int level, int group) {

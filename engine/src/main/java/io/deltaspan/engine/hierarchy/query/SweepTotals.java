@@ -50,6 +50,12 @@ public final class SweepTotals {
     return totals;
   }
 
+  /** Returns the summary of one source in the only part of these totals. */
+  SweepSummary getSummary(int source, long minDistance, int checksum) {
+    return new SweepSummary(
+        reachedCounts[source], minDistance, maxDistances[source], sums[source], checksum);
+  }
+
   byte[] encode() {
     ByteWriter output = new ByteWriter().putVarLong(0);
     for (int source = 0; source < sums.length; source++) {
