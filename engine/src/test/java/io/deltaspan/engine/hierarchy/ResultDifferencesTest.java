@@ -25,7 +25,7 @@ class ResultDifferencesTest {
     return scenario.planBatch(jobs, 100, level).withPackedCells(true);
   }
 
-  /** Also runs the batch without caches, and checks that it stores the same bytes. */
+  /** Also runs the batch without caches, and without a reference, and compares the bytes. */
   private static Run runWhatIf(
       WhatIfScenario scenario, IndexedJobs jobs, Caches caches, int level, Run reference) {
     IndexedBatchPlan plan = planPacked(scenario, jobs, level);
@@ -33,6 +33,10 @@ class ResultDifferencesTest {
     assertThat(scenario.runBatch(jobs, new Caches(), 2, plan, reference).parts())
         .usingElementComparator(Arrays::compare)
         .isEqualTo(run.parts());
+    Run full = scenario.runBatch(jobs, new Caches(), 1, plan, null);
+    for (int cell = 0; cell < jobs.snapshot().layout().countCells(); cell++) {
+      assertThat(run.cellParts().readPart(cell)).isEqualTo(full.cellParts().readPart(cell));
+    }
     return run;
   }
 
@@ -101,5 +105,8 @@ class ResultDifferencesTest {
     assertThat(run.output().sources()).isEqualTo(full.output().sources());
     assertThat(run.countBytes()).isLessThan(full.countBytes() / 2);
     assertThat(run.work()).isLessThan(full.work() / 2);
+    Run moved =
+        scenario.runBatch(derived, new Caches(), 5, planPacked(scenario, derived, 2), reference);
+    assertThat(moved.work()).as("swept arcs on nodes without caches").isLessThan(full.work() / 3);
   }
 }

@@ -1,12 +1,9 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import java.util.function.IntFunction;
-import java.util.Objects;
 import static io.deltaspan.engine.hierarchy.query.LevelDataflow.CELL_LEVEL;
 
 import io.deltaspan.engine.hierarchy.build.EntryCompiler;
 import io.deltaspan.engine.hierarchy.query.BatchMemos.CellResult;
-import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.StageNode;
@@ -14,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the parts of one batch's cells on one node, from the rows of its dataflow. */
@@ -101,7 +99,8 @@ final class CellParts {
     int[] vertices = targets.listVertices(cell);
     List<CellResult> stored = ReferenceBatch.decodeResults(part, vertices);
     if (stored != null) {
-      return CompletableFuture.completedFuture(putResults(cell, memo, inputs, pending, stored::get));
+      return CompletableFuture.completedFuture(
+          putResults(cell, memo, inputs, pending, stored::get));
     }
     CompletableFuture<InputRows> rows = reference.fetchRows(CELL_LEVEL, cell, 0, sourceCount);
     CompletableFuture<List<UpwardSearch>> searches =
@@ -164,7 +163,11 @@ final class CellParts {
    * the program was loaded.
    */
   private long sweepSources(
-      int cell, CellSweep sweep, SweepMemo<CellResult> memo, int[] pending, Runnable checkCancelled) {
+      int cell,
+      CellSweep sweep,
+      SweepMemo<CellResult> memo,
+      int[] pending,
+      Runnable checkCancelled) {
     long startNanos = System.nanoTime();
     for (int source = 0; source < sweep.searches().size(); source++) {
       if (Arrays.binarySearch(pending, source) < 0) {

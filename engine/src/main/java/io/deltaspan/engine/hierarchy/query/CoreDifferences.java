@@ -8,7 +8,6 @@ import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.result.SourceBatchPart.ColumnReference;
 import io.deltaspan.runtime.StageNode;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +24,8 @@ record CoreDifferences(
 
   /**
    * Returns a part with the core of each source of the block {@code key}, or with an empty column
-   * if the reference has the same. {@code rows} has those of all sources that do not name the reference.
+   * if the reference has the same. {@code rows} has those of all sources that do not name the
+   * reference.
    */
   CompletableFuture<byte[]> computeCores(Key key, InputRows rows) {
     int level = key.level();

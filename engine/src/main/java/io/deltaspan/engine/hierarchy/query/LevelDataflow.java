@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -122,15 +123,16 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final ChunkValues programs;
   private final TopBlocks top;
   private final @Nullable ReferenceRows reference;
+
+  /** Replaces the {@link GroupBlock}s below the top graph in a batch with a reference. */
+  private final @Nullable DifferenceBlocks differences;
+
   private final LongAdder sweptArcCount = new LongAdder();
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
   private final Map<Integer, Reference<GroupIndex>> loadedGroups = new ConcurrentHashMap<>();
   private final FutureCache<Key, UpwardSearch> searches = new FutureCache<>();
   private final FutureCache<Integer, Map<Integer, UpwardSearch>> cellSearches = new FutureCache<>();
   private final FutureCache<Key, GroupBlock> blocks = new FutureCache<>();
-
-  /** The inputs of the roots' blocks in a batch with a reference, which are used twice. */
-  private final FutureCache<Key, InputRows> rootRows = new FutureCache<>();
 
   /** The exits and blocks that may be hedged, and whose input values have arrived. */
   private final Set<Key> runnableKeys = ConcurrentHashMap.newKeySet();
@@ -171,6 +173,10 @@ final class LevelDataflow implements ValueFetcher.Values {
         referenceBatch == null
             ? null
             : new ReferenceRows(node, layout, snapshot.countCells(), plan, referenceBatch, fetcher);
+    differences =
+        reference == null
+            ? null
+            : new DifferenceBlocks(node, layout, plan, levels, this, reference);
     programs =
         new ChunkValues(
             ChunkValues.PROGRAM_LEVEL,
@@ -199,14 +205,16 @@ final class LevelDataflow implements ValueFetcher.Values {
     groups.close();
     programs.close();
     top.close();
-    rootRows.close();
+    if (differences != null) {
+      differences.close();
+    }
     if (reference != null) {
       reference.close();
     }
   }
 
   long countSweptArcs() {
-    return sweptArcCount.sum();
+    return sweptArcCount.sum() + (differences == null ? 0 : differences.countSweptArcs());
   }
 
   /** Returns the arcs that this node's searches of the top graph have scanned. */
@@ -223,24 +231,25 @@ final class LevelDataflow implements ValueFetcher.Values {
   /** Returns the rows of a cell or group, with those of all sources that {@code memo} lacks. */
   CompletableFuture<InputRows> fetchRows(
       int level, int group, int from, int to, SweepMemo<?> memo) {
+    return fetchRows(
+        level,
+        group,
+        from,
+        to,
+        rows -> memo.listPendingSources(describeInputs(level, group, from, rows)));
+  }
+
+  /** The same, with the rows of the sources that {@code selector} returns. */
+  CompletableFuture<InputRows> fetchRows(
+      int level, int group, int from, int to, Function<InputRows, int[]> selector) {
     return traceArrival(
         "receive rows",
         level,
-        fetchDifferences(level, group, from, to)
-            .thenCompose(
-                rows -> {
-                  int[] sources = memo.listPendingSources(describeInputs(level, group, from, rows));
-                  return addBaselines(level, group, from, rows, sources);
-                }));
+        pullRows(level, group, from, to)
+            .thenCompose(rows -> addBaselines(level, group, from, rows, selector.apply(rows))));
   }
 
   /** Returns the rows of a cell or group, without the baselines that their producers omit. */
-  private CompletableFuture<InputRows> fetchDifferences(int level, int group, int from, int to) {
-    return subtractsCore(level, group)
-        ? rootRows.getFuture(new Key(level, group, from, 0), _ -> pullRows(level, group, from, to))
-        : pullRows(level, group, from, to);
-  }
-
   private CompletableFuture<InputRows> pullRows(int level, int group, int from, int to) {
     Key parent = findParentKey(level, group, from, false);
     if (parent.level() == topLevel && top.searchesOnlyAffected()) {
@@ -267,10 +276,10 @@ final class LevelDataflow implements ValueFetcher.Values {
   }
 
   /**
-   * Returns {@code rows} with the baselines that {@code sources} lack. The top graph is not asked
-   * for those of the reference, since it need not have searched them.
+   * Returns {@code rows} with the baselines that {@code sources} lack. A producer need not have
+   * those of the reference.
    */
-  CompletableFuture<InputRows> addBaselines(
+  private CompletableFuture<InputRows> addBaselines(
       int level, int group, int from, InputRows rows, int[] sources) {
     int width = rows.blockWidth();
     int parentLevel = findParentKey(level, group, from, true).level();
@@ -279,8 +288,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     for (int source : sources) {
       if (rows.lacksRows(source)) {
         long id = rows.blocks().get(source / width).baselineId();
-        boolean isReferenced =
-            parentLevel == topLevel && reference != null && id == reference.getId();
+        boolean isReferenced = reference != null && id == reference.getId();
         (isReferenced ? referenced : lacking).set(source / width);
       }
     }
@@ -408,7 +416,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   }
 
   /** Marks {@code key} once {@code inputs} have arrived, if its level has few such values. */
-  private void markRunnable(Key key, CompletableFuture<?> inputs) {
+  void markRunnable(Key key, CompletableFuture<?> inputs) {
     int sourceCount = plan.sourceAddresses().length;
     int valueCount =
         key.output() == Key.EXIT
@@ -458,43 +466,22 @@ final class LevelDataflow implements ValueFetcher.Values {
     if (reference != null && key.output() >= ReferenceRows.FIRST_OUTPUT) {
       return reference.computeValue(key);
     }
+    if (differences != null && key.level() < topLevel) {
+      return differences.computeValue(key);
+    }
     CompletableFuture<GroupBlock> block =
         blocks.getFuture(new Key(key.level(), key.group(), key.source(), 0), this::computeBlock);
-    if (subtractsCore(key.level(), key.group())
-        && key.output() == countMembers(key.level(), key.group())) {
-      return encodings.getFuture(
-          key,
-          _ ->
-              block.thenCombine(
-                  computeCores(key),
-                  (done, cores) ->
-                      CoreDifferences.interleaveColumns(done.getOutput(key.output()), cores)));
-    }
     return key.needsBaseline()
         ? encodings.getFuture(
             key, _ -> block.thenApply(done -> done.encodeWithBaseline(key.output())))
         : block.thenApply(done -> done.getOutput(key.output()));
   }
 
-  /** Returns whether a group is a root that stores its core's differences from the reference. */
-  private boolean subtractsCore(int level, int group) {
-    return reference != null
-        && level > CELL_LEVEL
-        && levels.selectStorage(level, group) == BatchSweeper.Storage.CORE_AND_SEEDS;
-  }
-
-  private CompletableFuture<byte[]> computeCores(Key key) {
-    CoreDifferences differences =
-        new CoreDifferences(node, layout, plan, memos, this, Objects.requireNonNull(reference));
-    return fetchDifferences(key.level(), key.group(), key.source(), findEnd(key))
-        .thenCompose(rows -> differences.computeCores(key, rows));
-  }
-
-  private int findEnd(Key block) {
+  int findEnd(Key block) {
     return Math.min(plan.sourceAddresses().length, block.source() + getWidth(block));
   }
 
-  private int countMembers(int level, int group) {
+  int countMembers(int level, int group) {
     int[] firstMembers = getGroups(level).firstMembers();
     return firstMembers[group + 1] - firstMembers[group];
   }
@@ -674,7 +661,7 @@ final class LevelDataflow implements ValueFetcher.Values {
             key.group(),
             listMemberParts(level, key.group()),
             level < topLevel,
-            selectStorage(key),
+            levels.selectStorage(level, key.group()),
             from,
             to,
             layout.getWordCount());
@@ -707,13 +694,6 @@ final class LevelDataflow implements ValueFetcher.Values {
         });
   }
 
-  /** With a reference, the sweeps store only seeds; see {@link CoreDifferences}. */
-  private BatchSweeper.Storage selectStorage(Key block) {
-    return subtractsCore(block.level(), block.group())
-        ? BatchSweeper.Storage.SEEDS
-        : levels.selectStorage(block.level(), block.group());
-  }
-
   /** More cells wait for a value of a higher level. */
   static int getUrgency(int level) {
     return 1 + level - CELL_LEVEL;
@@ -744,7 +724,7 @@ final class LevelDataflow implements ValueFetcher.Values {
                 group,
                 coreRows -> rows.loadRows(sources, coreRows),
                 Arrays.stream(sources).mapToObj(seeds::get).toList(),
-                selectStorage(key),
+                levels.selectStorage(level, key.group()),
                 plan.storedLevel() > 0));
     recordSweep(level, sources.length, seeds.size(), startNanos);
     return block;

@@ -1,22 +1,22 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import io.deltaspan.engine.hierarchy.query.BatchMemos.CellResult;
-import io.deltaspan.format.result.TargetTable;
-import org.jspecify.annotations.Nullable;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.query.BatchMemos.CellResult;
 import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.result.SourceBatchPart.ColumnReference;
+import io.deltaspan.format.result.TargetTable;
 import io.deltaspan.format.snapshot.VertexAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored batch from which another one stores only its differences

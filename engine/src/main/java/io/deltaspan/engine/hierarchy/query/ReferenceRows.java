@@ -2,10 +2,6 @@ package io.deltaspan.engine.hierarchy.query;
 
 import static io.deltaspan.engine.hierarchy.query.LevelDataflow.CELL_LEVEL;
 
-import java.math.BigInteger;
-import java.util.Objects;
-import io.deltaspan.format.result.SourceBatchPart.ColumnReference;
-import org.jspecify.annotations.Nullable;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
@@ -15,6 +11,7 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
+import io.deltaspan.format.result.SourceBatchPart.ColumnReference;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.ValueFetcher;
 import java.util.ArrayList;
@@ -22,11 +19,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that each cell and group had in the {@link ReferenceBatch} of a stage. Those of a root are
- * stored. All others are a value of the dataflow on the node of its parent's block, which
- * has them as a {@link RowBaseline}, or sweeps the parent again.
+ * The rows that each cell and group had in the {@link ReferenceBatch} of a stage. Those of a root
+ * are stored. All others are a value of the dataflow on the node of its parent's block, which has
+ * them as a {@link RowBaseline}, or sweeps the parent again.
  */
 final class ReferenceRows {
   /** Added to the member in the output of a block's key, which then names the reference's rows. */
@@ -234,7 +232,8 @@ final class ReferenceRows {
       }
     }
     return CompletableFuture.allOf(baselines.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> baselines.stream().<@Nullable RowBaseline>map(CompletableFuture::join).toList());
+        .thenApply(
+            _ -> baselines.stream().<@Nullable RowBaseline>map(CompletableFuture::join).toList());
   }
 
   private @Nullable RowBaseline findBaseline(Key key, int member) {
@@ -262,13 +261,15 @@ final class ReferenceRows {
     RowsKey rowsKey = new RowsKey(key.level() - 1, child, key.source(), findEnd(key));
     return computeRows(rowsKey)
         .thenApply(
-            rows -> memos.putBaseline(findMemberPart(key, member), key.source(), findEnd(key), rows));
+            rows ->
+                memos.putBaseline(findMemberPart(key, member), key.source(), findEnd(key), rows));
   }
 
   /** Returns the columns without the core, of a block of a shared group that has parts. */
   CompletableFuture<List<ColumnReference>> fetchSeedColumns(Key key) {
     int width = findEnd(key) - key.source();
-    BatchMemos.GroupMemo memo = memos.findGroup(key.level(), key.group(), key.source(), findEnd(key));
+    BatchMemos.GroupMemo memo =
+        memos.findGroup(key.level(), key.group(), key.source(), findEnd(key));
     if (memo != null
         && memo.columns().entries().stream()
             .allMatch(entry -> entry != null && entry.input().baselineId() == getId())) {
@@ -281,8 +282,12 @@ final class ReferenceRows {
     return LevelDataflow.loadPart(
         () -> {
           byte[] part =
-              reference.batchParts().getDerived(seedsKey, () -> readSeeds(key), bytes -> bytes.length);
-          return IntStream.range(0, width).mapToObj(lane -> new ColumnReference(part, lane)).toList();
+              reference
+                  .batchParts()
+                  .getDerived(seedsKey, () -> readSeeds(key), bytes -> bytes.length);
+          return IntStream.range(0, width)
+              .mapToObj(lane -> new ColumnReference(part, lane))
+              .toList();
         });
   }
 
