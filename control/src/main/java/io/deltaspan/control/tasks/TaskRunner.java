@@ -39,6 +39,9 @@ final class TaskRunner {
   /** With less work per thread, a task finishes sooner here than on a node with a cold cache. */
   private static final long MIN_SHARED_BACKLOG_NANOS = 100_000_000;
 
+  /** A task that moves also fetches its inputs, so it takes this many times its computation. */
+  private static final int MOVE_FACTOR = 2;
+
   private final TaskSet taskSet;
   private final List<TaskSet.Task> tasks;
   private final StagePeers node;
@@ -50,6 +53,7 @@ final class TaskRunner {
   private long finishedNanos;
   private long finishedCost;
   private long computedNanos;
+  private long computedCost;
   private int computedCount;
 
   /**
@@ -148,27 +152,39 @@ final class TaskRunner {
     return finishedCost == 0 ? 0 : (double) finishedNanos / finishedCost;
   }
 
+  /** Like {@link #getNanosPerCost}, without the time to store the parts. */
+  double getComputeNanosPerCost() {
+    return computedCost == 0 ? 0 : (double) computedNanos / computedCost;
+  }
+
   /**
    * Gives up the last task of {@code offered} that has not started, or returns null. Unless {@code
-   * isOverdue}, it keeps a short backlog, and a task for each thread beyond the running ones: those
-   * finish sooner here, where their inputs are cached. A task that waits for its inputs stays for
-   * the nanoseconds of its {@code preparationTimeout}.
+   * offer} is overdue, the task must finish sooner on the offering node than this node's backlog. A
+   * task that waits for its inputs stays for the nanoseconds of its {@code preparationTimeout}.
    */
   @Nullable Integer withdrawTask(
-      IntPredicate offered, boolean isOverdue, IntToLongFunction preparationTimeout) {
-    if (!isOverdue && estimateBacklogNanos() < MIN_SHARED_BACKLOG_NANOS) {
+      IntPredicate offered, TaskStealer.Offer offer, IntToLongFunction preparationTimeout) {
+    long backlogNanos = estimateBacklogNanos();
+    if (!offer.isOverdue() && backlogNanos < MIN_SHARED_BACKLOG_NANOS) {
       return null;
     }
+    // A node that has computed nothing is taken to be as fast as this one.
+    boolean hasSurplus = countUncomputedTasks() > (long) MOVE_FACTOR * node.countThreads();
+    IntPredicate isMovable =
+        offered.and(
+            taskIndex -> {
+              double nanos = offer.computeNanosPerCost() * tasks.get(taskIndex).cost();
+              return offer.isOverdue()
+                  || (nanos == 0 ? hasSurplus : MOVE_FACTOR * nanos < backlogNanos);
+            });
     for (Integer taskIndex : queue.reversed()) {
-      if (offered.test(taskIndex)) {
+      if (isMovable.test(taskIndex)) {
         queue.remove(taskIndex);
         return taskIndex;
       }
     }
-    boolean hasSurplus = countUncomputedRuns() > PREPARED_TASKS_PER_THREAD * node.countThreads();
-    for (Run run :
-        isOverdue || hasSurplus ? List.copyOf(runs.values()).reversed() : List.<Run>of()) {
-      if (offered.test(run.taskIndex)
+    for (Run run : List.copyOf(runs.values()).reversed()) {
+      if (isMovable.test(run.taskIndex)
           && run.startNanos == 0
           && (run.isPrepared
               || System.nanoTime() - run.createdNanos
@@ -281,6 +297,7 @@ final class TaskRunner {
       isComputed = true;
       long endNanos = System.nanoTime();
       computedNanos += endNanos - startNanos;
+      computedCost += tasks.get(taskIndex).cost();
       computedCount++;
       continueAfter(
           CompletableFuture.allOf(writes.values().toArray(CompletableFuture<?>[]::new)),

@@ -41,8 +41,9 @@ final class TaskStealer {
    *
    * @param isOverdue whether it has waited for so long that it takes any task, even as a duplicate
    * @param nanosPerCost its own speed, or 0 if unknown
+   * @param computeNanosPerCost the same without the time to store the parts
    */
-  record Offer(boolean isOverdue, double nanosPerCost) {}
+  record Offer(boolean isOverdue, double nanosPerCost, double computeNanosPerCost) {}
 
   /** Asks who runs {@code tasks}, which the caller attributes to the callee. */
   record Query(
@@ -243,7 +244,7 @@ final class TaskStealer {
       long waitNanos = scaleTimeout(nanosPerCost == 0 ? INITIAL_TIMEOUT : TIMEOUT);
       // A slow node takes only from a backlog.
       boolean isOverdue = nowNanos - freeSinceNanos > waitNanos && !layout.isSlow(selfId);
-      offer = new Offer(isOverdue, nanosPerCost);
+      offer = new Offer(isOverdue, nanosPerCost, runner.getComputeNanosPerCost());
       offeredId = peerId;
       nextOfferNanosById.put(peerId, nextNanos);
     } else if (nowNanos < nextQueryNanosById.getOrDefault(peerId, 0L)) {
@@ -368,9 +369,13 @@ final class TaskStealer {
               ? 0
               : scaleTimeout(PREPARATION_TIMEOUT);
         };
-    Integer taskIndex = runner.withdrawTask(isOffered, offer.isOverdue(), preparationTimeout);
+    Integer taskIndex = runner.withdrawTask(isOffered, offer, preparationTimeout);
     if (taskIndex != null) {
       setRunner(taskIndex, query.callerId());
+      // A query that overtook this answer would be told that this node still runs the task.
+      long nextNanos = nowNanos + scaleDuration(QUERY_INTERVAL);
+      nextQueryNanosById.put(query.callerId(), nextNanos);
+      nextOfferNanosById.put(query.callerId(), nextNanos);
     } else if (offer.isOverdue()) {
       Duration minimum = offer.nanosPerCost() == 0 ? INITIAL_TIMEOUT.multipliedBy(2) : TIMEOUT;
       taskIndex = runner.selectOverdueTask(isOffered, offer.nanosPerCost(), scaleTimeout(minimum));
