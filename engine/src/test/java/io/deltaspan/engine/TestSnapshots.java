@@ -14,6 +14,7 @@ import io.deltaspan.format.snapshot.SnapshotWriter;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.TestGraph;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -142,11 +144,22 @@ public final class TestSnapshots {
   }
 
   private TestSnapshot buildSnapshot(TestGraph graph, Set<Long> closedIds) {
+    Map<Integer, List<Long>> verticesByCell =
+        owners.keySet().stream().collect(Collectors.groupingBy(owners::get));
     List<List<Long>> ownedIds =
-        IntStream.range(0, cellCount).mapToObj(this::numberVertices).toList();
+        IntStream.range(0, cellCount)
+            .mapToObj(cell -> numberVertices(cell, verticesByCell.getOrDefault(cell, List.of())))
+            .toList();
+    List<IntArrayList> edgesByCell = Stream.generate(IntArrayList::new).limit(cellCount).toList();
+    for (int edge = 0; edge < edges.getEdgeCount(); edge++) {
+      for (int cell : listStoringCells(edge)) {
+        edgesByCell.get(cell).add(edge);
+      }
+    }
     List<CellRows> cells =
         IntStream.range(0, cellCount)
-            .mapToObj(cell -> buildCell(cell, ownedIds.get(cell)))
+            .mapToObj(
+                cell -> buildCell(cell, ownedIds.get(cell), edgesByCell.get(cell).toIntArray()))
             .toList();
     for (CellRows cell : cells) {
       long[] edgeIds = cell.topology().edgeIds();
@@ -212,10 +225,9 @@ public final class TestSnapshots {
             .anyMatch(other -> !isHub(other) && !isRegularIn(other, cell));
   }
 
-  private List<Long> numberVertices(int cell) {
+  private List<Long> numberVertices(int cell, List<Long> vertices) {
     List<Long> owned =
-        owners.keySet().stream()
-            .filter(vertex -> owners.get(vertex) == cell)
+        vertices.stream()
             .sorted(
                 Comparator.comparingInt(
                     vertex ->
@@ -227,17 +239,19 @@ public final class TestSnapshots {
     return owned;
   }
 
-  private boolean isStoredIn(int edge, int cell) {
+  private int[] listStoringCells(int edge) {
     long source = edges.sources()[edge];
     long target = edges.targets()[edge];
     return (isHub(source) && isHub(target))
-        ? Hashing.selectBucket(edge, cellCount) == cell
-        : (isRegularIn(source, cell) || isRegularIn(target, cell));
+        ? new int[] {Hashing.selectBucket(edge, cellCount)}
+        : LongStream.of(source, target)
+            .filter(vertex -> !isHub(vertex))
+            .mapToInt(owners::get)
+            .distinct()
+            .toArray();
   }
 
-  private CellRows buildCell(int cell, List<Long> owned) {
-    int[] rows =
-        IntStream.range(0, edges.getEdgeCount()).filter(edge -> isStoredIn(edge, cell)).toArray();
+  private CellRows buildCell(int cell, List<Long> owned, int[] rows) {
     Function<long[], LongStream> select =
         column -> Arrays.stream(rows).mapToLong(row -> column[row]);
     List<Long> foreign =

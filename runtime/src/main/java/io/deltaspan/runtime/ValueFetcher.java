@@ -329,6 +329,9 @@ public final class ValueFetcher {
       if (index >= ownerIds.length) {
         return;
       }
+      if (index > 0) {
+        node.recordPhase(isHedge ? "hedge value" : "bypass owner", System.nanoTime());
+      }
       if (ownerIds[index] == node.getNodeId()) {
         computeLocally();
         watchLocalValue();
@@ -378,6 +381,9 @@ public final class ValueFetcher {
     private volatile boolean awaitsHeartbeat;
     private long heartbeatNanos;
 
+    /** Whether it is late only for the pending heartbeat, whose answer ends that. */
+    private final AtomicBoolean isPaused = new AtomicBoolean();
+
     Owner(int id) {
       this.id = id;
     }
@@ -391,6 +397,9 @@ public final class ValueFetcher {
         long allowanceNanos = node.getResponseDelays().getAllowanceNanos(node.getTimeoutScale());
         boolean isSilent =
             awaitsHeartbeat && silenceNanos > scaleDuration(SILENCE_TIMEOUT) + allowanceNanos;
+        if (isSilent && !lateNodeIds.contains(id)) {
+          isPaused.set(true);
+        }
         for (Transfer transfer : open) {
           if (isSilent || transfer.isStalled(scaleDuration(CHUNK_TIMEOUT) + allowanceNanos)) {
             transfer.bypassOwner();
@@ -422,6 +431,9 @@ public final class ValueFetcher {
                     if (failure != null) {
                       transfers.forEach(Transfer::handleFailure);
                       return;
+                    }
+                    if (isPaused.getAndSet(false)) {
+                      lateNodeIds.remove(id);
                     }
                     node.getResponseDelays().recordPeerDelay(id, System.nanoTime() - startNanos);
                     if (answer.length > 0 && !probed.isComputed) {

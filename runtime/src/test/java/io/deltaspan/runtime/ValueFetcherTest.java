@@ -268,6 +268,18 @@ class ValueFetcherTest {
   }
 
   @Test
+  void returnsToAnOwnerWhosePauseHasEnded() {
+    CompletableFuture<byte[]> delayedReply = new CompletableFuture<>();
+    fixedReplies.put(0, delayedReply);
+    verifyFetch(5);
+    fixedReplies.clear();
+    delayedReply.complete(new byte[0]);
+
+    verifyFetch(6);
+    assertThat(computingIds).contains(0);
+  }
+
+  @Test
   void computesValueItselfIfAllOwnersFail() {
     for (int id = 0; id < 3; id++) {
       fixedReplies.put(id, CompletableFuture.failedFuture(new IllegalStateException("lost")));

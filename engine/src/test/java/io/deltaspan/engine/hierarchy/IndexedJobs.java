@@ -68,6 +68,14 @@ public record IndexedJobs(
     return new TestBuild(snapshot, workerCount, budgetBytes).buildIndex(graph);
   }
 
+  /** Builds levels of {@code groupCounts}: powers of two, each at most a quarter of the last. */
+  public static IndexedJobs buildLevels(
+      TestGraph graph, TestSnapshot snapshot, int... groupCounts) {
+    TestBuild build = new TestBuild(snapshot, 4, LARGE_BUDGET_BYTES);
+    build.groupCounts = groupCounts;
+    return build.buildIndex(graph);
+  }
+
   /** Returns the arcs that the sweeps of all cells and groups relax for one source. */
   public long countSweepArcs() {
     int cellCount = snapshot.layout().countCells();

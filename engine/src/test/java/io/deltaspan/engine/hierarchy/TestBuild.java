@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the stages of one index build in this JVM, and records which parts they touch. */
 final class TestBuild {
   private static final int NODE_WORKER_COUNT = 3;
+  private static final int BYTES_PER_GROUP_ARC = 200;
 
   final List<BuildStage> stages = new ArrayList<>();
   final Set<Integer> writtenParts = new ConcurrentSkipListSet<>();
@@ -39,6 +40,9 @@ final class TestBuild {
 
   /** Overrides the planner's choice for an update, unless it is 0. */
   int openLevel;
+
+  /** Overrides the planner's choice of each level's groups, unless it is empty. */
+  int[] groupCounts = {};
 
   /** Replaces the node of each task set, to observe it or to inject faults. */
   UnaryOperator<StageNode> nodeDecorator = UnaryOperator.identity();
@@ -152,9 +156,23 @@ final class TestBuild {
       return new IndexedJobs(
           graph, snapshot, output, BuildTasks.decodeOutput(totals, WorkCounters.ZERO));
     }
-    BuildStage next = planner.planNextStage(stage, BuildTasks.decodeSizes(totals));
+    List<PartSize> sizes = BuildTasks.decodeSizes(totals);
+    BuildStage next = selectPlanner(stage.lastLevel(), sizes).planNextStage(stage, sizes);
     return runStages(
         graph, baseSummary == null ? next : planner.adoptLevels(next, baseSummary), output, null);
+  }
+
+  /** Returns the planner of the level above the parts of {@code sizes}. */
+  private BuildPlanner selectPlanner(int level, List<PartSize> sizes) {
+    if (groupCounts.length == 0) {
+      return planner;
+    }
+    if (level == 0) {
+      return new BuildPlanner(groupCounts[0], NODE_WORKER_COUNT, budgetBytes);
+    }
+    long arcCount = sizes.stream().mapToLong(PartSize::arcCount).sum();
+    long groupArcCount = level < groupCounts.length ? 1 + arcCount / groupCounts[level] : 1;
+    return new BuildPlanner(workerCount, NODE_WORKER_COUNT, BYTES_PER_GROUP_ARC * groupArcCount);
   }
 
   private static PartSource recordReads(PartSource parts, Set<Integer> partIds) {
