@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record ExportPlan(
     ExportRequest export, List<CellPieces> cells, long pieceSizeBytes, List<String> notes) {
   /**
-   * The pieces of one cell. Any node serves them; those at {@code httpAddresses} do so from local
-   * disk.
+   * The pieces of one cell. Any node serves them; those at {@code httpAddresses} do so soonest.
    *
    * @param batch consecutive cells with the same number can be fetched in one request, which is far
    *     faster. Only a table has batches

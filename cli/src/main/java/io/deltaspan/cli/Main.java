@@ -176,7 +176,8 @@ public final class Main {
   }
 
   DeltaspanClient createClient(ClientConfig config) {
-    return new DeltaspanClient(config)
+    return StartupPreloader.takeClient(config)
+        .orElseGet(() -> new DeltaspanClient(config))
         .setRetryListener(message -> standardError.println("note: " + message));
   }
 

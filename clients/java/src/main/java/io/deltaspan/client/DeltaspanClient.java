@@ -108,6 +108,11 @@ public final class DeltaspanClient {
     return this;
   }
 
+  /** Connects to the node of the next call, for a caller with other work. Ignores a failure. */
+  public void prepareConnection() {
+    transport.prepareConnection();
+  }
+
   public Identity getIdentity() {
     return get("/v1/identity", Identity.class);
   }

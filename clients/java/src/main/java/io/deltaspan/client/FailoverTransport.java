@@ -61,6 +61,10 @@ final class FailoverTransport {
     connector.forgetCluster();
   }
 
+  void prepareConnection() {
+    orderAddresses(List.of(), 0).stream().findFirst().ifPresent(connector::prepareConnection);
+  }
+
   void failOnRecoveryWait() {
     failsOnRecoveryWait = true;
   }

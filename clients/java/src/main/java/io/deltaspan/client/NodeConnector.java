@@ -103,6 +103,11 @@ final class NodeConnector {
     clusterPin.forgetCluster();
   }
 
+  /** Leaves an idle connection for the next call, if the node answers. Sends no token. */
+  void prepareConnection(String address) {
+    var _ = fetchClusterId(address);
+  }
+
   private Optional<String> fetchClusterId(String address) {
     try {
       HttpURLConnection connection =

@@ -17,6 +17,7 @@ import io.deltaspan.control.term.LeaderContext;
 import io.deltaspan.storage.BlobSpace;
 import io.deltaspan.transport.rpc.RpcMethod;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -212,15 +213,21 @@ public final class Membership {
    * for them.
    */
   public Map<Integer, Member> awaitProbes(Int2LongMap sinceNanosById, Duration timeout) {
+    boolean needsProbe = false;
     synchronized (this) {
       for (Peer peer : listUnanswered(sinceNanosById)) {
         if (peer.sentProbeNanos < sinceNanosById.get(peer.entry.id()) || !peer.probing) {
           peer.nextProbeNanos = 0;
-          probeRequests.notifyChange();
+          needsProbe = true;
         }
       }
     }
-    probeAnswers.waitUntil(() -> listUnanswered(sinceNanosById).isEmpty(), timeout);
+    if (needsProbe) {
+      // A commit waits for these, and the ticks of a large cluster are far apart.
+      sendDueProbes();
+    }
+    IntArrayList pendingIds = new IntArrayList(sinceNanosById.keySet());
+    probeAnswers.waitUntil(() -> dropAnswered(pendingIds, sinceNanosById), timeout);
     synchronized (this) {
       // An answer may have reported a lost copy since the latest tick.
       publishMembers();
@@ -232,11 +239,23 @@ public final class Membership {
     }
   }
 
+  /** Returns whether none remains. It stops at a pending node, so that one answer costs little. */
+  private synchronized boolean dropAnswered(IntArrayList nodeIds, Int2LongMap sinceNanosById) {
+    while (!nodeIds.isEmpty() && !isUnanswered(peers.get(nodeIds.topInt()), sinceNanosById)) {
+      var _ = nodeIds.popInt();
+    }
+    return nodeIds.isEmpty();
+  }
+
   private synchronized List<Peer> listUnanswered(Int2LongMap sinceNanosById) {
-    return peers.values().stream()
-        .filter(peer -> peer.detector.isLive() && sinceNanosById.containsKey(peer.entry.id()))
-        .filter(peer -> peer.answeredProbeNanos < sinceNanosById.get(peer.entry.id()))
-        .toList();
+    return peers.values().stream().filter(peer -> isUnanswered(peer, sinceNanosById)).toList();
+  }
+
+  private static boolean isUnanswered(@Nullable Peer peer, Int2LongMap sinceNanosById) {
+    return peer != null
+        && peer.detector.isLive()
+        && sinceNanosById.containsKey(peer.entry.id())
+        && peer.answeredProbeNanos < sinceNanosById.get(peer.entry.id());
   }
 
   private synchronized List<Peer> listUnconfirmed(long sinceNanos) {
@@ -399,6 +418,11 @@ public final class Membership {
   }
 
   private void probeNodes() {
+    sendDueProbes();
+    LockSupport.parkNanos(members.size() * TICK_SPACING_NANOS);
+  }
+
+  private void sendDueProbes() {
     List<String> voterAddresses = context.log().getVoterAddresses();
     long tombstoneCount = context.catalog().countTombstones();
     boolean isBuilding =
@@ -432,7 +456,6 @@ public final class Membership {
       }
     }
     sends.forEach(Runnable::run);
-    LockSupport.parkNanos(members.size() * TICK_SPACING_NANOS);
   }
 
   /**

@@ -87,7 +87,7 @@ public final class ReplicaView {
   /**
    * Returns whether a group on {@code replicaNodeIds} is certainly in order. It is the common case.
    */
-  boolean isSound(int[] replicaNodeIds) {
+  public boolean isSound(int[] replicaNodeIds) {
     for (int nodeId : replicaNodeIds) {
       if (nodeId >= soundNodes.length || !soundNodes[nodeId]) {
         return false;

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * The body of a message, with the placement tables of its artifacts. A table grows with the graph,
  * but is the same for a snapshot, its derivations and their results. The process therefore caches
  * the latest large tables by digest, and a response omits those that its caller has.
+ *
+ * <p>A table's version travels with its artifacts, since it also changes when a move only returns
+ * an exception to its group.
  */
 public record PlacementPayload(byte[] body, List<PlacementTable> tables) {
   private record EncodedTable(PlacementTable table, byte[] content, String digest) {}
@@ -47,20 +51,37 @@ public record PlacementPayload(byte[] body, List<PlacementTable> tables) {
     return List.copyOf(tablesById.values());
   }
 
-  /** Returns {@code artifacts} with empty tables, for a body. */
+  /** Returns {@code artifacts} for a body, with only the id and the version of each table. */
   public static List<ArtifactRecord> detachTables(List<ArtifactRecord> artifacts) {
-    return artifacts.stream()
-        .map(artifact -> artifact.replaceTable(PlacementTable.createEmpty(artifact.table().id())))
-        .toList();
+    return replaceTables(
+        artifacts,
+        collectTables(artifacts),
+        (_, table) -> new PlacementTable(table.id(), table.version(), new int[0], new int[0][]));
   }
 
   /** Reverses {@link #detachTables}. */
   public List<ArtifactRecord> attachTables(List<ArtifactRecord> artifacts) {
+    return replaceTables(
+        artifacts,
+        tables,
+        (detached, table) ->
+            new PlacementTable(
+                table.id(), detached.version(), table.partEnds(), table.replicaNodeIds()));
+  }
+
+  /** {@code replacement} takes an artifact's table, and the one of {@code tables} with its id. */
+  private static List<ArtifactRecord> replaceTables(
+      List<ArtifactRecord> artifacts,
+      List<PlacementTable> tables,
+      BinaryOperator<PlacementTable> replacement) {
     Map<Long, PlacementTable> tablesById = new HashMap<>();
     tables.forEach(table -> tablesById.put(table.id(), table));
-    return artifacts.stream()
-        .map(each -> each.replaceTable(Objects.requireNonNull(tablesById.get(each.table().id()))))
-        .toList();
+    List<ArtifactRecord> replaced = new ArrayList<>();
+    for (ArtifactRecord artifact : artifacts) {
+      PlacementTable table = Objects.requireNonNull(tablesById.get(artifact.table().id()));
+      replaced.add(artifact.replaceTable(replacement.apply(artifact.table(), table)));
+    }
+    return replaced;
   }
 
   /** Encodes the tables with {@code knownDigests} by their digests alone. */
@@ -108,10 +129,10 @@ public record PlacementPayload(byte[] body, List<PlacementTable> tables) {
         new EncodedTable(table, content, HexFormat.of().formatHex(Hashing.computeSha256(content))));
   }
 
-  /** Tables are equal if they have the same arrays, which nothing copies. */
   private static @Nullable EncodedTable findCachedTable(PlacementTable table) {
     return copyCache().values().stream()
-        .filter(encoded -> encoded.table().equals(table))
+        .filter(encoded -> encoded.table().id() == table.id())
+        .filter(encoded -> encoded.table().hasSameContent(table))
         .findAny()
         .orElse(null);
   }
@@ -140,7 +161,6 @@ public record PlacementPayload(byte[] body, List<PlacementTable> tables) {
     Arrays.setAll(partCounts, group -> table.partEnds()[group] - table.findFirstPart(group));
     return new ByteWriter()
         .putLong(table.id())
-        .putLong(table.version())
         .putPackedInts(partCounts)
         .putPackedInts(Arrays.stream(groups).mapToInt(nodeIds -> nodeIds.length).toArray())
         .putPackedInts(Arrays.stream(groups).flatMapToInt(Arrays::stream).toArray())
@@ -150,7 +170,7 @@ public record PlacementPayload(byte[] body, List<PlacementTable> tables) {
   private static PlacementTable readTable(byte[] content) {
     ByteReader input = new ByteReader(content);
     long id = input.getLong();
-    long version = input.getLong();
+
     int[] partEnds = input.getPackedInts();
     int[] replicaCounts = input.getPackedInts();
     int[] nodeIds = input.getPackedInts();
@@ -159,6 +179,6 @@ public record PlacementPayload(byte[] body, List<PlacementTable> tables) {
       partEnds[group] += group == 0 ? 0 : partEnds[group - 1];
       groups[group] = Arrays.copyOfRange(nodeIds, start, start + replicaCounts[group]);
     }
-    return new PlacementTable(id, version, partEnds, groups);
+    return new PlacementTable(id, 0, partEnds, groups);
   }
 }

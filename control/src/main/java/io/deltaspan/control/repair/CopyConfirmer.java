@@ -12,6 +12,7 @@ import io.deltaspan.storage.PartPlacement;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -94,12 +95,14 @@ public record CopyConfirmer(
   private View probeNodes(List<SharedBlob> shared, WrittenCopies written, long openNanos) {
     long nowNanos = membership.readProbeClock();
     long recentNanos = Math.max(openNanos, nowNanos - MAX_SHARED_PROBE_AGE.toNanos());
-    Int2LongMap sinceNanosById = new Int2LongOpenHashMap();
+    BitSet sharedIds = new BitSet();
     for (SharedBlob blob : shared) {
       for (int nodeId : blob.namedIds()) {
-        sinceNanosById.put(nodeId, recentNanos);
+        sharedIds.set(nodeId);
       }
     }
+    Int2LongMap sinceNanosById = new Int2LongOpenHashMap();
+    sharedIds.stream().forEach(nodeId -> sinceNanosById.put(nodeId, recentNanos));
     written.streamNodeIds().forEach(nodeId -> sinceNanosById.put(nodeId, nowNanos));
     Duration probeTimeout = context.timings().probeTimeout();
     Map<Integer, Member> members =

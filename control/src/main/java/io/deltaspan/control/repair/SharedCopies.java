@@ -175,7 +175,10 @@ public record SharedCopies(
   static List<SharedBlob> listShortages(List<SharedBlob> blobs, CopyConfirmer.View current) {
     ReplicaView view = current.replicas();
     BitSet soundIds = findSoundNodes(current);
+    // The common case allocates nothing, since a what-if shares every part of its base.
+    boolean hasFailingDisk = current.members().values().stream().anyMatch(Member::hasFailingDisk);
     return blobs.stream()
+        .filter(blob -> hasFailingDisk || !view.isSound(blob.namedIds()))
         .filter(
             blob ->
                 !view.isReplicated(selectHolders(blob.blobId(), blob.namedIds(), view, soundIds)))

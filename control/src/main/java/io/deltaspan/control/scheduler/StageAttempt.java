@@ -82,6 +82,12 @@ public final class StageAttempt {
 
   private static final Logger LOG = LoggerFactory.getLogger(StageAttempt.class);
 
+  /**
+   * More nodes learn of a stage's commit from their next probe or stage. The calls would delay the
+   * leader's answer to the waiting client.
+   */
+  private static final int MAX_NOTIFIED_NODE_COUNT = 64;
+
   private final Services services;
   private final LeaderContext context;
   private final String jobId;
@@ -364,6 +370,7 @@ public final class StageAttempt {
 
   private void finishTasks(TaskCoordinator coordinator, StageAssignment assignment) {
     runningCoordinator = coordinator;
+    boolean isCommitted = false;
     try {
       TaskProgram program = callDriver(() -> services.driver().openTasks(assignment));
       progressSource = () -> Optional.of(program.describeProgress(coordinator.getFraction()));
@@ -375,6 +382,7 @@ public final class StageAttempt {
           assignment,
           Stream.concat(confirmed.nodes().stream(), streamOtherNodes(coordinator)).toList(),
           new StageResult(confirmed.parts(), outcome.output(), outcome.lastStep()));
+      isCommitted = true;
       LOG.info(
           "task stage {} was durable after {} ms, confirmed after {} and committed after {}",
           artifactId,
@@ -387,7 +395,9 @@ public final class StageAttempt {
     } finally {
       // The nodes continue for the next leader.
       if (!context.tasks().isClosed()) {
-        services.endStage(artifactId, plan.participants());
+        List<Member> nodes = plan.participants();
+        services.endStage(
+            artifactId, isCommitted && nodes.size() > MAX_NOTIFIED_NODE_COUNT ? List.of() : nodes);
       }
     }
   }

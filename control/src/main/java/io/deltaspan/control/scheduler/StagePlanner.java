@@ -22,6 +22,7 @@ import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.PlacementTable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the nodes of a job's next stage. */
@@ -282,12 +282,13 @@ public final class StagePlanner {
   private static Optional<BlobId> findUnreadablePart(
       List<ArtifactRecord> artifacts, List<Member> readableNodes, ReplicaView view) {
     Set<Integer> readableIds = getIds(readableNodes);
-    if (view.getNodes().stream().allMatch(node -> readableIds.contains(node.node().id()))
-        && view.listNodesWith(Inventory::missing).isEmpty()
-        && !hasReplacedNode(artifacts, view)) {
-      return Optional.empty();
-    }
+    BitSet intactIds = new BitSet();
+    readableIds.forEach(intactIds::set);
+    view.listNodesWith(Inventory::missing).forEach(node -> intactIds.clear(node.node().id()));
     for (ArtifactRecord artifact : artifacts) {
+      if (artifact.streamPlacements().allMatch(nodeIds -> containsAny(intactIds, nodeIds))) {
+        continue;
+      }
       for (int part : artifact.streamPartIds().toArray()) {
         BlobId blobId = artifact.resolveBlob(part);
         if (Arrays.stream(artifact.findReplicaNodeIds(part))
@@ -302,20 +303,22 @@ public final class StagePlanner {
     return Optional.empty();
   }
 
-  private static boolean hasReplacedNode(List<ArtifactRecord> artifacts, ReplicaView view) {
-    return streamReplicaNodeIds(artifacts).anyMatch(nodeId -> view.findNode(nodeId) == null);
+  private static boolean containsAny(BitSet set, int[] nodeIds) {
+    for (int nodeId : nodeIds) {
+      if (set.get(nodeId)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean hasAbsentReplicaNodes(
       List<ArtifactRecord> artifacts, Set<Integer> readableIds, Set<Integer> memberIds) {
-    return streamReplicaNodeIds(artifacts)
-        .anyMatch(nodeId -> memberIds.contains(nodeId) && !readableIds.contains(nodeId));
-  }
-
-  private static IntStream streamReplicaNodeIds(List<ArtifactRecord> artifacts) {
+    BitSet absentIds = new BitSet();
+    memberIds.stream().filter(id -> !readableIds.contains(id)).forEach(absentIds::set);
     return artifacts.stream()
         .flatMap(ArtifactRecord::streamPlacements)
-        .flatMapToInt(Arrays::stream);
+        .anyMatch(nodeIds -> containsAny(absentIds, nodeIds));
   }
 
   private static Set<Integer> getIds(List<Member> members) {

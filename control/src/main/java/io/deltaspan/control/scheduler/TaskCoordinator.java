@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -36,6 +37,10 @@ final class TaskCoordinator {
 
   private static final Logger LOG = LoggerFactory.getLogger(TaskCoordinator.class);
   private static final Duration TICK = Duration.ofMillis(25);
+
+  /** A pass reads all reports, so it pauses this many times as long, and serves many answers. */
+  private static final int PAUSE_FACTOR = 4;
+
   private static final Duration MIN_REWRITE_TIMEOUT = Duration.ofSeconds(2);
 
   /** The failures of one node's run of a task that another node or generation may not have. */
@@ -141,6 +146,7 @@ final class TaskCoordinator {
   ConfirmedParts awaitParts() {
     while (true) {
       long seenVersion = answers.getVersion();
+      long passStartNanos = System.nanoTime();
       if (!isOpen.getAsBoolean()) {
         throw new DeltaspanException(
             ErrorCode.UNAVAILABLE, "the job was cancelled or the leader changed");
@@ -157,7 +163,9 @@ final class TaskCoordinator {
       } else {
         advanceStage(reports, ledger);
       }
+      long passNanos = System.nanoTime() - passStartNanos;
       poller.sendPolls();
+      LockSupport.parkNanos(Math.min(PAUSE_FACTOR * passNanos, TICK.toNanos()));
       answers.awaitChange(seenVersion, TICK);
     }
   }

@@ -71,6 +71,8 @@ public record ExportPlanner(
     List<CellSize> sizes = measureCells(selection, firstSplits, bounds);
     sizes.forEach(size -> size.idNotes().forEach(idNotes::putIfAbsent));
     int[] batchStarts = targets == null ? null : cutBatches(result, firstSplits, bounds);
+    boolean isOneBatch =
+        batchStarts != null && batchStarts.length > 1 && batchStarts[batchStarts.length - 1] == 0;
     List<ExportPlan.CellPieces> cells = new ArrayList<>();
     long maxSplitBytes = 0;
     long batchBytes = 0;
@@ -83,13 +85,19 @@ public record ExportPlanner(
       }
       maxSplitBytes = Math.max(maxSplitBytes, Math.max(batchBytes, size.maxSplitBytes()));
       if (size.splitCount() > 0) {
-        cells.add(describeCell(result, firstSplits.get(index), size.splitCount(), batch));
+        cells.add(
+            describeCell(
+                result,
+                firstSplits.get(index),
+                size.splitCount(),
+                batch,
+                isOneBatch && index == 0));
       }
     }
     if (cells.isEmpty()) {
       // An export without rows still has its header or schema.
       ExportPiece empty = new ExportPiece(export, 0, 0, targets == null ? null : new int[0]);
-      cells.add(describeCell(result, empty, 1, null));
+      cells.add(describeCell(result, empty, 1, null, false));
     }
     return new ExportPlan(
         export,
@@ -211,9 +219,20 @@ public record ExportPlanner(
   }
 
   private ExportPlan.CellPieces describeCell(
-      ResultCatalog.Result result, ExportPiece first, int splitCount, @Nullable Integer batch) {
+      ResultCatalog.Result result,
+      ExportPiece first,
+      int splitCount,
+      @Nullable Integer batch,
+      boolean isFirstOfOnlyBatch) {
+    List<NodeRecord> nodes = locator.findLiveReplicaNodes(result.getBlobId(first.cell()));
+    // A batch is gathered from many nodes in any case, and this one has just loaded the result.
+    Stream<NodeRecord> planner =
+        isFirstOfOnlyBatch
+            ? locator.listNodes().stream().filter(node -> splits.isLocal(node.node().address()))
+            : Stream.empty();
     List<String> addresses =
-        locator.findLiveReplicaNodes(result.getBlobId(first.cell())).stream()
+        Stream.concat(planner, nodes.stream())
+            .distinct()
             .filter(replicaNode -> !splits.isAvoided(replicaNode.node().address()))
             .map(NodeRecord::httpAddress)
             .toList();

@@ -91,6 +91,10 @@ public final class SplitService {
     return replicaNodes.isAvoided(address);
   }
 
+  boolean isLocal(String address) {
+    return replicaNodes.getAddress().equals(address);
+  }
+
   /** Returns the size of the cell of each of {@code firstSplits}. */
   List<CellSize> measureCells(ResultCatalog.Result result, List<ExportPiece> firstSplits) {
     List<CellSize> sizes = new ArrayList<>();
