@@ -25,8 +25,8 @@ import java.util.function.IntPredicate;
  *
  * <p>An owner answers a request once it has the value. One heartbeat per owner separates a slow
  * node from one that waits for its own inputs (journal/heartbeats.md). If an owner is late, the
- * next one is asked too; so it is if the owner reports a value as {@linkplain Values#isRunnable
- * overdue}. If all owners fail, this node computes the value.
+ * next one is asked too, and sooner for a {@linkplain Values#isCritical critical} value. If all
+ * owners fail, this node computes the value.
  */
 public final class ValueFetcher {
   private static final Duration TICK = Duration.ofMillis(50);
@@ -84,9 +84,16 @@ public final class ValueFetcher {
     }
 
     /**
-     * Returns whether this node has all input values of {@code key}, and is expected to compute it
-     * at once. If it does not, the callers also ask the next owner. A value that waits for its
-     * inputs is never hedged in this way, since the next owner would wait for the same.
+     * Returns whether many tasks wait for a value that its second owner computes cheaply. That one
+     * is asked too once the first is overdue with the value, or with the answer to a heartbeat.
+     */
+    default boolean isCritical(long key) {
+      return false;
+    }
+
+    /**
+     * Returns whether this node has all input values of a {@linkplain #isCritical critical} one.
+     * Until then it is not overdue, since the next owner would wait for the same inputs.
      */
     default boolean isRunnable(long key) {
       return false;
@@ -97,6 +104,7 @@ public final class ValueFetcher {
   private final class HeldResponse {
     final CompletableFuture<byte[]> response;
     private final long key;
+    private final boolean isCritical;
     private final long startNanos = clockNanos;
 
     /** The last time at which the value was not runnable. Only the timer changes it. */
@@ -105,12 +113,13 @@ public final class ValueFetcher {
     HeldResponse(long key, CompletableFuture<byte[]> response) {
       this.key = key;
       this.response = response;
+      isCritical = values.isCritical(key);
     }
 
     void checkTimeouts(long overdueNanos) {
       if (closed || clockNanos - startNanos > MAX_HOLD_TIME.toNanos()) {
         response.complete(PENDING);
-      } else if (!values.isRunnable(key)) {
+      } else if (!isCritical || !values.isRunnable(key)) {
         blockedNanos = clockNanos;
       } else if (clockNanos - blockedNanos > overdueNanos) {
         response.complete(OVERDUE);
@@ -313,11 +322,15 @@ public final class ValueFetcher {
       }
     }
 
-    /** Hedges only once, since all owners of an overloaded cluster are overdue. */
-    void handleOverdue() {
-      if (canHedge() && isOverdue.compareAndSet(false, true)) {
+    /**
+     * Returns false after the first hedge, since all owners of an overloaded cluster are overdue.
+     */
+    boolean hedgeOnce() {
+      boolean isFirst = canHedge() && isOverdue.compareAndSet(false, true);
+      if (isFirst) {
         requestFromNextOwner(true);
       }
+      return isFirst;
     }
 
     void requestFromNextOwner() {
@@ -341,13 +354,13 @@ public final class ValueFetcher {
     }
 
     private void watchLocalValue() {
-      if (canHedge()) {
+      if (canHedge() && values.isCritical(key)) {
         var _ =
             holdResponse(key, result.thenApply(_ -> COMPUTED))
                 .thenAccept(
                     status -> {
                       if (Arrays.equals(status, OVERDUE)) {
-                        handleOverdue();
+                        var _ = hedgeOnce();
                       } else {
                         watchLocalValue();
                       }
@@ -400,9 +413,13 @@ public final class ValueFetcher {
         if (isSilent && !lateNodeIds.contains(id)) {
           isPaused.set(true);
         }
+        boolean isOverdue =
+            awaitsHeartbeat && silenceNanos > scaleDuration(HEARTBEAT_INTERVAL) + allowanceNanos;
         for (Transfer transfer : open) {
           if (isSilent || transfer.isStalled(scaleDuration(CHUNK_TIMEOUT) + allowanceNanos)) {
             transfer.bypassOwner();
+          } else if (isOverdue && values.isCritical(transfer.fetch.key)) {
+            transfer.handleOverdue();
           }
         }
         if (awaitsHeartbeat) {
@@ -454,6 +471,9 @@ public final class ValueFetcher {
     private final AtomicInteger receivedBytes = new AtomicInteger();
     private volatile byte[] value = PENDING;
     private volatile long ownerGenerationId;
+
+    /** Whether the next owner has been asked because this one was overdue. */
+    private volatile boolean hasSuccessor;
 
     /** Whether the owner is known to have the value. */
     volatile boolean isComputed;
@@ -512,10 +532,18 @@ public final class ValueFetcher {
       return isComputed && clockNanos - progressNanos > timeoutNanos;
     }
 
+    void handleOverdue() {
+      if (fetch.hedgeOnce()) {
+        hasSuccessor = true;
+      }
+    }
+
     void bypassOwner() {
       if (isBypassed.compareAndSet(false, true)) {
         lateNodeIds.add(owner.id);
-        fetch.requestFromNextOwner();
+        if (!hasSuccessor) {
+          fetch.requestFromNextOwner();
+        }
       }
     }
 
@@ -536,7 +564,7 @@ public final class ValueFetcher {
       owner.contactNanos = clockNanos;
       if (chunk.length < CHUNK_HEADER_BYTES) {
         if (Arrays.equals(chunk, OVERDUE)) {
-          fetch.handleOverdue();
+          handleOverdue();
         }
         requestChunk(offset);
         return;

@@ -27,7 +27,7 @@ class ValueFetcherTest {
   private final CountDownLatch remainingHeartbeats = new CountDownLatch(3);
   private final AtomicInteger valueCallCount = new AtomicInteger();
   private volatile int slowLinkId = -1;
-  private volatile boolean isRunnable;
+  private volatile boolean isCritical;
   private volatile boolean isLarge;
   private final AtomicInteger bulkCallCount = new AtomicInteger();
 
@@ -110,8 +110,13 @@ class ValueFetcherTest {
     }
 
     @Override
+    public boolean isCritical(long key) {
+      return isCritical;
+    }
+
+    @Override
     public boolean isRunnable(long key) {
-      return isRunnable;
+      return true;
     }
 
     @Override
@@ -157,7 +162,7 @@ class ValueFetcherTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void hedgesARunnableValueWhoseOwnerDoesNotComputeIt(int callerId) {
-    isRunnable = true;
+    isCritical = true;
     stalledOwnerCounts.put(5L, 1);
     assertThat(fetchers.get(callerId).fetchValue(5).join()).isEqualTo(createValue(5));
     assertThat(computingIds).contains(0, 1);
@@ -251,6 +256,15 @@ class ValueFetcherTest {
     CompletableFuture<byte[]> value = fetchers.getLast().fetchValue(5);
     fetchers.getLast().close();
     assertThatThrownBy(value::join).isInstanceOf(CancellationException.class);
+  }
+
+  @Test
+  void continuesAfterTheHedgeOfAPausedOwnerHasFailed() {
+    isCritical = true;
+    fixedReplies.put(0, new CompletableFuture<>());
+    fixedReplies.put(1, CompletableFuture.failedFuture(new IllegalStateException("lost")));
+    verifyFetch(5);
+    assertThat(computingIds).containsExactly(2);
   }
 
   @Test

@@ -68,7 +68,12 @@ final class LevelDataflow implements ValueFetcher.Values {
   private static final int GOLDEN_RATIO = 0x9e3779b9;
 
   /** A level with more values per node queues them, so a waiting one is not overdue. */
-  private static final int MAX_HEDGED_VALUES_PER_NODE = 8;
+  private static final int MAX_CRITICAL_VALUES_PER_NODE = 8;
+
+  /**
+   * Fewer nodes have no idle threads for hedges, and rarely one that is much later than the rest.
+   */
+  private static final int MIN_CRITICAL_NODE_COUNT = 65;
 
   /** Wider blocks of the top graph mean that every worker searches, so none is free to hedge. */
   private static final int MAX_HEDGED_WIDTH = 2;
@@ -134,10 +139,11 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final FutureCache<Integer, Map<Integer, UpwardSearch>> cellSearches = new FutureCache<>();
   private final FutureCache<Key, GroupBlock> blocks = new FutureCache<>();
 
-  /** The exits and blocks that may be hedged, and whose input values have arrived. */
+  /** The critical exits and blocks whose input values have arrived. */
   private final Set<Key> runnableKeys = ConcurrentHashMap.newKeySet();
 
-  private final int maxHedgedCount;
+  /** The values of a level are critical if they are at most this many. */
+  private final int maxCriticalCount;
 
   /** The values that are requested in chunks, and that no block holds. */
   private final FutureCache<Key, byte[]> encodings = new FutureCache<>();
@@ -167,7 +173,9 @@ final class LevelDataflow implements ValueFetcher.Values {
       sourceGroups[level + 1] =
           Arrays.stream(sourceGroups[level]).map(getGroups(level)::findGroup).toArray();
     }
-    maxHedgedCount = MAX_HEDGED_VALUES_PER_NODE * node.listNodeIds().length;
+    int nodeCount = node.listNodeIds().length;
+    maxCriticalCount =
+        nodeCount < MIN_CRITICAL_NODE_COUNT ? 0 : MAX_CRITICAL_VALUES_PER_NODE * nodeCount;
     fetcher = new ValueFetcher(node, this);
     reference =
         referenceBatch == null
@@ -415,14 +423,26 @@ final class LevelDataflow implements ValueFetcher.Values {
         new Key(key.level(), key.group(), key.source(), Math.min(key.output(), 0)));
   }
 
-  /** Marks {@code key} once {@code inputs} have arrived, if its level has few such values. */
-  void markRunnable(Key key, CompletableFuture<?> inputs) {
+  /** The exits and the blocks of the upper groups are few, and many cells wait for each. */
+  @Override
+  public boolean isCritical(long packedKey) {
+    Key key = Key.unpack(packedKey);
     int sourceCount = plan.sourceAddresses().length;
-    int valueCount =
-        key.output() == Key.EXIT
-            ? sourceCount
-            : getGroups(key.level()).countGroups() * Math.ceilDiv(sourceCount, getWidth(key));
-    if (valueCount <= maxHedgedCount) {
+    if (key.level() < CELL_LEVEL || key.level() == topLevel) {
+      return false;
+    }
+    if (key.output() == Key.EXIT) {
+      return sourceCount <= maxCriticalCount;
+    }
+    return key.level() > CELL_LEVEL
+        && key.output() <= countMembers(key.level(), key.group())
+        && getGroups(key.level()).countGroups() * Math.ceilDiv(sourceCount, getWidth(key))
+            <= maxCriticalCount;
+  }
+
+  /** Marks an exit or a block as runnable once {@code inputs} have arrived. */
+  void markRunnable(Key key, CompletableFuture<?> inputs) {
+    if (isCritical(key.pack())) {
       var _ = inputs.thenRun(() -> runnableKeys.add(key));
     }
   }

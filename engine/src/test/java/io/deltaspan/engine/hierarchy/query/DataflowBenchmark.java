@@ -44,7 +44,7 @@ final class DataflowBenchmark {
   private static final int CELL_COUNT = 9600;
   private static final int SOURCE_COUNT = 500;
   private static final int SIDE = 256;
-  private static final int DILATION = 4;
+  private static final int DILATION = 10;
   private static final int[] BLOCK_WIDTHS = {64, 64, 32, 16, 1};
   private static final double ONE_WAY_MILLIS = 1;
   private static final double LINK_BYTES_PER_MILLISECOND = 150_000;

@@ -7,6 +7,7 @@ import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.hierarchy.GridGraphs;
 import io.deltaspan.engine.hierarchy.IndexedJobs;
+import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import java.time.Duration;
@@ -22,7 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 class LevelDataflowTest {
   private static final int SIDE = 48;
-  private static final int NODE_COUNT = 20;
+  private static final int NODE_COUNT = 70;
+  private static final int CELL_COUNT = 280;
   private static final int LEVEL_COUNT = 2;
 
   private enum Fault {
@@ -80,12 +82,14 @@ class LevelDataflowTest {
     TestGraph graph =
         GridGraphs.scaleWeights(GridGraphs.createGrid(SIDE, seed % 2 == 0, random), 1, random);
     IndexedJobs jobs =
-        IndexedJobs.buildLevels(graph, SimulatedStage.createGridSnapshot(graph, SIDE, 128), 16, 4);
+        IndexedJobs.buildLevels(
+            graph, SimulatedStage.createGridSnapshot(graph, SIDE, CELL_COUNT), 32, 8);
     assertThat(jobs.countLevels()).isEqualTo(LEVEL_COUNT);
     long[] sourceIds = graph.drawVertexIds(random.nextInt(65, 129), random);
     IndexedBatchPlan plan =
         jobs.planBatch(findAddresses(jobs.snapshot(), sourceIds), 2 * NODE_COUNT);
-    int faultyId = random.nextInt(NODE_COUNT);
+    int sourceCell = VertexAddress.getCellIndex(plan.sourceAddresses()[0]);
+    int faultyId = sourceCell * NODE_COUNT / CELL_COUNT;
 
     SourceBatchOutput output;
     try (SimulatedStage stage = new SimulatedStage(jobs, NODE_COUNT, seed)) {
