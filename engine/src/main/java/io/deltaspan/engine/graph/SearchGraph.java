@@ -136,13 +136,18 @@ public final class SearchGraph {
         arithmetic.getWordCount());
   }
 
+  /** Like {@link #load}, past the cache. */
+  public static SearchGraph read(AssignedSnapshot snapshot, int cellIndex, Direction direction) {
+    return read(snapshot.openReader(), snapshot.layout(), cellIndex, direction);
+  }
+
   /** Like {@link #loadOwned}, past the cache, for a caller that converts the graphs. */
   public static List<SearchGraph> readOwned(
       Exchange exchange, AssignedSnapshot snapshot, Direction direction) {
     List<SearchGraph> graphs = new ArrayList<>();
     for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
       exchange.checkAborted();
-      graphs.add(read(snapshot.openReader(), snapshot.layout(), cellIndex, direction));
+      graphs.add(read(snapshot, cellIndex, direction));
     }
     return graphs;
   }

@@ -7,7 +7,7 @@ import io.deltaspan.format.DistanceLayout;
  * The blocks of a {@link MultiSourceSearch} that fit a memory budget. A smaller budget first has
  * fewer blocks, and then one of fewer lanes.
  *
- * @param blockCount 0 if not even one lane fits
+ * @param blockCount 0 if not even the narrowest block fits
  * @param blockBytes the memory of one block on the worker with the most rows
  * @param copyBytes the memory of the copy of a cell that {@link SourceBlock#visitColumns} makes
  */
@@ -24,8 +24,10 @@ record BlockWindow(RowFormat format, long blockCount, long blockBytes, long copy
     long rowCount = totals.maxRowCount() + MultiSourceBlock.SCRATCH_ROW_COUNT;
     for (int laneCount = maxLaneCount; ; laneCount = Integer.highestOneBit(laneCount - 1)) {
       RowFormat format = RowFormat.select(layout, laneCount, minLaneBits);
+      // Only 32-bit lanes have a kernel for groups, and fewer of them would take as much memory.
+      boolean isNarrowest = laneCount == 1;
       if (hasGroups && format.isVectorized() && minLaneBits <= Integer.SIZE) {
-        // Only these lanes have a kernel for groups.
+        isNarrowest = laneCount <= RowFormat.HALF_LINE_LANE_COUNT;
         format = new RowFormat(layout, laneCount, Integer.SIZE);
       }
       int queueBytes = hasGroups ? GroupQueue.BYTES_PER_ROW : RowQueue.BYTES_PER_ROW;
@@ -36,7 +38,7 @@ record BlockWindow(RowFormat format, long blockCount, long blockBytes, long copy
               ? 0
               : totals.maxCellSize() * format.countRowBytes();
       long blockCount = Math.max(0, memoryBytes - copyBytes) / blockBytes;
-      if ((blockCount > 0 && rowCount <= format.getMaxRowCount()) || laneCount == 1) {
+      if ((blockCount > 0 && rowCount <= format.getMaxRowCount()) || isNarrowest) {
         return new BlockWindow(format, blockCount, blockBytes, copyBytes);
       }
     }

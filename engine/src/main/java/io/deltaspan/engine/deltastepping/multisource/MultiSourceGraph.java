@@ -5,6 +5,7 @@ import static io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs.GROUP
 import static io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs.GROUP_LENGTH;
 
 import io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs;
+import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.graph.GhostValues;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.DistanceLayout;
@@ -165,46 +166,44 @@ public final class MultiSourceGraph {
       List<SearchGraph> graphs,
       int wordCount,
       @Nullable Map<Integer, long[]> potentialsOfCell) {
-    RowNumbering numbering = new RowNumbering(exchange, graphs, potentialsOfCell, false);
-    return build(exchange, rankOfCell, graphs, wordCount, potentialsOfCell, numbering, false);
+    OwnedCells cells = OwnedCells.of(graphs);
+    RowNumbering numbering = new RowNumbering(exchange, cells, potentialsOfCell, false);
+    return build(exchange, rankOfCell, cells, wordCount, potentialsOfCell, numbering, false);
   }
 
   /**
-   * Collective: returns the graph of a snapshot's cells, or empty on all workers if one would need
-   * more than {@code budgetBytes} with its {@code cells}. The rows are searched in groups if the
-   * sums are fixed-point numbers and most arcs stay in their group.
+   * Collective: returns the graph of this worker's cells, or empty on all workers if one would need
+   * more than {@code budgetBytes} to build it. The rows are searched in groups if the sums are
+   * fixed-point numbers and most arcs stay in their group.
    */
   static Optional<MultiSourceGraph> buildForSnapshot(
-      Exchange exchange,
-      int[] rankOfCell,
-      List<SearchGraph> cells,
-      DistanceLayout layout,
-      long budgetBytes) {
+      Exchange exchange, AssignedSnapshot snapshot, long budgetBytes) {
+    DistanceLayout layout = snapshot.layout().weightFormat().toDistanceLayout();
+    OwnedCells cells = OwnedCells.read(exchange, snapshot, budgetBytes);
     RowNumbering numbering = new RowNumbering(exchange, cells, null, layout.isFixedPoint());
-    long arcCount = cells.stream().mapToLong(SearchGraph::getArcCount).sum();
     long[] counts =
-        exchange.allReduce(new long[] {numbering.innerArcCount, arcCount}, Exchange.Reducer.SUM);
+        exchange.allReduce(new long[] {numbering.innerArcCount, cells.arcCount}, Exchange.Reducer.SUM);
     boolean hasGroups = (double) counts[0] > MIN_INNER_SHARE * (double) counts[1];
-    long neededBytes =
+    // Without groups, a budget that lacks room for the cells would hold only scalar lanes.
+    boolean fits =
         hasGroups
-            ? estimateGroupBuildBytes(
-                cells, numbering.innerArcCount, arcCount - numbering.innerArcCount)
-            : estimateBuildBytes(cells);
-    return Reductions.minValue(exchange, budgetBytes - neededBytes) < 0
+            ? cells.limitMemory(budgetBytes - estimateGroupBytes(cells, numbering.innerArcCount))
+            : estimateBuildBytes(cells) <= budgetBytes;
+    return Reductions.minValue(exchange, fits ? 1 : 0) == 0
         ? Optional.empty()
         : Optional.of(
-            build(exchange, rankOfCell, cells, layout.getWordCount(), null, numbering, hasGroups));
+            build(exchange, snapshot.rankOfCell(), cells, layout.getWordCount(), null, numbering, hasGroups));
   }
 
   private static MultiSourceGraph build(
       Exchange exchange,
       int[] rankOfCell,
-      List<SearchGraph> graphs,
+      OwnedCells graphs,
       int wordCount,
       @Nullable Map<Integer, long[]> potentialsOfCell,
       RowNumbering numbering,
       boolean hasGroups) {
-    List<CellLayout> layouts = graphs.stream().map(SearchGraph::getLayout).toList();
+    List<CellLayout> layouts = graphs.layouts;
     Map<Integer, long[]> targetRows = fetchTargetRows(exchange, rankOfCell, layouts, numbering);
     return new MultiSourceGraph(
         exchange,
@@ -237,25 +236,19 @@ public final class MultiSourceGraph {
 
   /** Returns the memory of {@code cells} and of a graph of them while it is built. */
   public static long estimateBuildBytes(List<SearchGraph> cells) {
-    return cells.stream()
-        .mapToLong(
-            cell ->
-                5 * cell.getMemoryBytes() / 2
-                    + BUILD_BYTES_PER_VERTEX * cell.layout.getLocalCount())
-        .sum();
+    return estimateBuildBytes(OwnedCells.of(cells));
   }
 
-  /** Like {@link #estimateBuildBytes}, as if all outer arcs led to other workers. */
-  private static long estimateGroupBuildBytes(
-      List<SearchGraph> cells, long innerArcCount, long outerArcCount) {
-    int wordBytes = cells.stream().allMatch(SearchGraph::isPacked) ? 0 : Long.BYTES;
+  private static long estimateBuildBytes(OwnedCells cells) {
+    return 5 * cells.sizeBytes / 2 + BUILD_BYTES_PER_VERTEX * cells.localCount;
+  }
+
+  /** Returns the memory of a graph of groups while it is built, if all outer arcs are cut. */
+  private static long estimateGroupBytes(OwnedCells cells, long innerArcCount) {
+    int outerArcBytes = Long.BYTES + Integer.BYTES + (cells.isPacked ? 0 : Long.BYTES);
     return Integer.BYTES * innerArcCount
-        + (Long.BYTES + Integer.BYTES + wordBytes) * outerArcCount
-        + cells.stream()
-            .mapToLong(
-                cell ->
-                    cell.getMemoryBytes() + BUILD_BYTES_PER_VERTEX * cell.layout.getLocalCount())
-            .sum();
+        + outerArcBytes * (cells.arcCount - innerArcCount)
+        + BUILD_BYTES_PER_VERTEX * cells.localCount;
   }
 
   /** Returns the layouts of this worker's cells. */
@@ -351,7 +344,7 @@ public final class MultiSourceGraph {
   }
 
   private static void visitArcs(
-      List<SearchGraph> graphs,
+      OwnedCells graphs,
       RowNumbering numbering,
       int wordCount,
       Map<Integer, long[]> targetRows,

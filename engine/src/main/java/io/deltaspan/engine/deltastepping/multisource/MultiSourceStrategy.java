@@ -79,14 +79,7 @@ public final class MultiSourceStrategy extends PlainStrategy {
     if (Reductions.minValue(exchange, cached == null ? 0 : 1) > 0) {
       return Optional.of(Objects.requireNonNull(cached));
     }
-    List<SearchGraph> cells = SearchGraph.readOwned(exchange, snapshot, Direction.FORWARD);
-    Optional<MultiSourceGraph> graph =
-        MultiSourceGraph.buildForSnapshot(
-            exchange,
-            snapshot.rankOfCell(),
-            cells,
-            snapshot.layout().weightFormat().toDistanceLayout(),
-            worker.getMemoryBudgetBytes());
+    Optional<MultiSourceGraph> graph = MultiSourceGraph.buildForSnapshot(exchange, snapshot, worker.getMemoryBudgetBytes());
     graph.ifPresent(built -> snapshot.parts().putDerived(key, built, built.getMemoryBytes()));
     return graph;
   }

@@ -154,12 +154,7 @@ final class ReplicatedBatch {
                 snapshot.layout(), snapshot.parts(), new int[snapshot.rankOfCell().length]);
         Exchange ownExchange = new SingleWorkerExchange(exchange::checkAborted);
         entry.set(
-            MultiSourceGraph.buildForSnapshot(
-                    ownExchange,
-                    whole.rankOfCell(),
-                    SearchGraph.readOwned(ownExchange, whole, Direction.FORWARD),
-                    snapshot.layout().weightFormat().toDistanceLayout(),
-                    Long.MAX_VALUE)
+            MultiSourceGraph.buildForSnapshot(ownExchange, whole, Long.MAX_VALUE)
                 .orElseThrow());
       }
       return Objects.requireNonNull(entry.get());

@@ -59,10 +59,10 @@ final class RowNumbering {
    */
   RowNumbering(
       Exchange exchange,
-      List<SearchGraph> graphs,
+      OwnedCells graphs,
       @Nullable Map<Integer, long[]> potentialsOfCell,
       boolean growsGroups) {
-    graphs.forEach(graph -> Arrays.stream(graph.layout.hubIndexes()).forEach(this::addHub));
+    graphs.layouts.forEach(layout -> Arrays.stream(layout.hubIndexes()).forEach(this::addHub));
     IntUnaryOperator findHome = hub -> hub % exchange.getWorkerCount();
     int[] foreignHubs =
         rowOfHub
@@ -151,7 +151,7 @@ final class RowNumbering {
 
   /** A row is due at about its potential, so a search scans the rows in memory order. */
   private void sortRows(
-      List<SearchGraph> graphs, Map<Integer, long[]> potentialsOfCell, int count) {
+      OwnedCells graphs, Map<Integer, long[]> potentialsOfCell, int count) {
     long[] potentials = new long[count];
     int offset = 0;
     for (SearchGraph graph : graphs) {

@@ -53,19 +53,21 @@ class FullSizePlanTest {
           repeatValue(CELL_COUNT, CELL_SIZE),
           repeatValue(CELL_COUNT, (int) (EDGE_COUNT / CELL_COUNT)));
 
-  /** A stage gets half of the budgets, or a quarter beside another such stage. */
+  /** A stage gets half of the budgets, or less beside another stage. */
   @ParameterizedTest
   @CsvSource({
-    "400, 2, 8,  0.5,  4, 176",
-    "400, 2, 8,  0.25, 1, 176",
-    "40,  8, 32, 0.5,  1, 64",
-    "40,  8, 32, 1,    3, 64"
+    "400, 2, 8,  0.5,  16, 4, 176",
+    "400, 2, 8,  0.25, 16, 1, 176",
+    "40,  8, 32, 1,    16, 3, 64",
+    "40,  8, 32, 0.5,  16, 1, 64",
+    "40,  8, 32, 0.36, 8,  1, 64"
   })
-  void searchesBlocksOfSixteenLanes(
+  void searchesBlocksOfLanes(
       int machineCount,
       int coreCount,
       int machineGigabytes,
       double stageShare,
+      int expectedLaneCount,
       int expectedBlockCount,
       int expectedWidth) {
     int workerCount = machineCount * coreCount;
@@ -100,7 +102,7 @@ class FullSizePlanTest {
             batch.maxWindowBytes);
 
     assertThat(sample.getKind()).isEqualTo(MultiSourceGraph.Kind.GROUPS);
-    assertThat(window.format().laneCount()).isEqualTo(16);
+    assertThat(window.format().laneCount()).isEqualTo(expectedLaneCount);
     assertThat(window.blockCount()).isEqualTo(expectedBlockCount);
     assertThat(batch.maxWidth).isEqualTo(expectedWidth);
   }
@@ -108,14 +110,10 @@ class FullSizePlanTest {
   private static Optional<MultiSourceGraph> buildSample(Exchange exchange, long bytesPerVertex) {
     TestSnapshot snapshot =
         TestJobs.partitionGraph(
-            TestJobs.generateGraph(GraphGenerator.create("transport", 15, 3)),
-            new PartitionOptions(100, CELL_SIZE));
+            TestJobs.generateGraph(GraphGenerator.create("transport", 17, 3)),
+            new PartitionOptions(100, 12_000));
     AssignedSnapshot assigned = snapshot.assignCells(1);
-    return MultiSourceGraph.buildForSnapshot(
-        exchange,
-        assigned.rankOfCell(),
-        SearchGraph.loadOwned(exchange, assigned),
-        DistanceLayout.FIXED_POINT,
+    return MultiSourceGraph.buildForSnapshot(exchange, assigned,
         bytesPerVertex * snapshot.layout().vertexCount());
   }
 

@@ -21,6 +21,10 @@ import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
+import io.deltaspan.engine.batch.SourceBatchRequest;
+import io.deltaspan.engine.strategy.CollectiveStrategy;
+import java.util.Optional;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.EnumSet;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
@@ -43,7 +47,7 @@ class GroupSearchTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void matchesDijkstra(long seed) {
-    verifyRandomLattice(seed);
+    verifyRandomLattice(seed, new int[] {2, 8, 8, 16, 64}[(int) (seed % 5)]);
   }
 
   /** A width that the processor lacks is emulated. */
@@ -58,7 +62,9 @@ class GroupSearchTest {
     private Checks() {}
 
     static void main() {
-      LongStream.range(0, 4).forEach(GroupSearchTest::verifyRandomLattice);
+      for (int seed = 0; seed < 4; seed++) {
+        verifyRandomLattice(seed, seed % 2 == 0 ? 8 : 16);
+      }
       System.out.println("checked");
     }
   }
@@ -81,7 +87,39 @@ class GroupSearchTest {
     TestGraph graph = TestGraph.fromTriples(false, triples);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 1, TestSnapshots.NO_HUBS, 0);
 
-    verifySearch(graph, snapshot, LongStream.range(0, 16).toArray(), 1, 16, 0, same -> same);
+    for (int laneCount : new int[] {8, 16}) {
+      verifySearch(graph, snapshot, LongStream.range(0, 16).toArray(), 1, laneCount, 0, same -> same);
+    }
+  }
+
+  /**
+   * The cells take 67 bytes per vertex, their graph 57, and a block 65 or 33. The first budget reads
+   * each cell once, and the next two read some again. Then separate searches take over.
+   */
+  @ParameterizedTest
+  @CsvSource({"250, true", "135, true", "115, true", "90, false"})
+  void degradesByStepsAsTheBudgetFalls(int bytesPerVertex, boolean expected) {
+    GraphGenerator generator = GraphGenerator.create("transport", 16, 3);
+    TestGraph graph = TestJobs.generateGraph(generator);
+    TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(100, 2100));
+    long[] sourceIds = generator.drawDepots(9);
+    SourceBatchRequest request =
+        new SourceBatchRequest(TestJobs.findAddresses(snapshot, sourceIds), 0, null, 0);
+    CollectiveStrategy.Input input = TestJobs.createInput(snapshot.assignCells(1));
+    MemoryArtifact batch = new MemoryArtifact();
+
+    Optional<SourceBatchOutput> output =
+        TestWorkers.runWorkers(
+                1,
+                0,
+                bytesPerVertex * snapshot.layout().vertexCount(),
+                batch,
+                worker -> new MultiSourceStrategy().runBatch(worker, input, request))
+            .getFirst();
+
+    assertThat(output.isPresent()).isEqualTo(expected);
+    output.ifPresent(
+        stored -> TestJobs.verifyBatch(new SequentialDijkstra(graph), snapshot, sourceIds, batch, stored));
   }
 
   @Test
@@ -105,7 +143,7 @@ class GroupSearchTest {
    * The lattice has gaps, ties, weights of zero, weights around the limit of an inner arc, long
    * arcs, and up to 70 hubs. With the largest weights its distances exceed 32 bits.
    */
-  private static void verifyRandomLattice(long seed) {
+  private static void verifyRandomLattice(long seed, int laneCount) {
     SplittableRandom random = new SplittableRandom(seed);
     int side = random.nextInt(30, 50);
     boolean isDirected = random.nextBoolean();
@@ -142,7 +180,7 @@ class GroupSearchTest {
         snapshot,
         graph.drawVertexIds(new int[] {1, 6, 37, 70}[random.nextInt(4)], random),
         1 + random.nextInt(3),
-        new int[] {2, 16, 16, 64}[random.nextInt(4)],
+        laneCount,
         seed,
         exchange -> new DelayedExchange(exchange, seed));
   }
@@ -166,12 +204,7 @@ class GroupSearchTest {
                 worker -> {
                   Exchange exchange = decorator.apply(worker.getExchange());
                   MultiSourceGraph rows =
-                      MultiSourceGraph.buildForSnapshot(
-                              exchange,
-                              assigned.rankOfCell(),
-                              SearchGraph.loadOwned(exchange, assigned),
-                              graph.weightFormat().toDistanceLayout(),
-                              Long.MAX_VALUE)
+                      MultiSourceGraph.buildForSnapshot(exchange, assigned, Long.MAX_VALUE)
                           .orElseThrow();
                   assertThat(rows.getKind()).isEqualTo(MultiSourceGraph.Kind.GROUPS);
                   MultiSourceSearch search =

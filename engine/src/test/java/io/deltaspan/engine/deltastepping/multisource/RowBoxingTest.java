@@ -42,7 +42,7 @@ class RowBoxingTest {
             .mapToLong(Long::parseLong)
             .toArray();
 
-    assertThat(allocatedBytes).hasSize(6);
+    assertThat(allocatedBytes).hasSize(7);
     assertThat(Arrays.stream(allocatedBytes).max().orElseThrow())
         .as(Arrays.toString(allocatedBytes))
         .isLessThan(1000);
@@ -58,6 +58,7 @@ class RowBoxingTest {
       DistanceLayout integers = DistanceLayout.FIXED_POINT;
       measureKernels(new RowFormat(integers, 64, Short.SIZE));
       measureKernels(new RowFormat(integers, 16, Integer.SIZE));
+      measureKernels(new RowFormat(integers, 8, Integer.SIZE));
       measureKernels(new RowFormat(integers, 64, Integer.SIZE));
       measureKernels(new RowFormat(integers, 16, Long.SIZE));
       measureKernels(new RowFormat(DistanceLayout.ofExactSums(2, -60), 16, Long.SIZE));
@@ -78,6 +79,7 @@ class RowBoxingTest {
       RowStore columns = RowStore.create(format, 2 * ROW_COUNT);
       int[] column = new int[2 * ROW_COUNT];
       int[] rows = IntStream.range(0, ROW_COUNT).toArray();
+      long lanes = 0x5555 & -1L >>> -format.laneCount();
       GroupArcs innerArcs = new GroupArcs(0, ROW_COUNT);
       IntStream.range(0, ROW_COUNT).forEach(row -> innerArcs.countArc(row % 8));
       innerArcs.allocateArcs();
@@ -93,8 +95,8 @@ class RowBoxingTest {
             arcs.appendImprovingArcs(0, 0, Long.SIZE, list, store, -1L >>> -format.laneCount());
             store.findPriorities(list, store.relaxColumn(list, 0), 0);
             for (int row = 1; row < ROW_COUNT; row++) {
-              store.packLanes(row, 0x5555 & ~store.findLanesBelow(row, 0), packed, 0);
-              store.unpackLanes(row, 0x5555, packed, 0);
+              store.packLanes(row, lanes & ~store.findLanesBelow(row, 0), packed, 0);
+              store.unpackLanes(row, lanes, packed, 0);
             }
             if (store.hasSaturatedLane(ROW_COUNT)) {
               throw new AssertionError("no lane is at the saturation");

@@ -16,12 +16,12 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Rows of non-negative 32-bit lanes. */
-final class IntRowStore extends NarrowRowStore<int[]> {
+sealed class IntRowStore extends NarrowRowStore<int[]> permits HalfRowStore {
   static final int SATURATION = Integer.MAX_VALUE - 1;
 
   private static final VectorSpecies<Integer> SPECIES = VectorSpecies.of(int.class, SHAPE);
   private static final VectorSpecies<Byte> BYTE_SPECIES = VectorSpecies.of(byte.class, SHAPE);
-  private static final int LENGTH = SPECIES.length();
+  static final int LENGTH = SPECIES.length();
 
   /** The lanes of two vectors, from each in turn. */
   private static final int[] INTERLEAVING = new int[2 * LENGTH];
@@ -32,7 +32,7 @@ final class IntRowStore extends NarrowRowStore<int[]> {
     }
   }
 
-  private final int[] values;
+  final int[] values;
 
   IntRowStore(RowFormat format, int rowCount) {
     super(format, rowCount, LENGTH);
@@ -256,9 +256,13 @@ final class IntRowStore extends NarrowRowStore<int[]> {
     System.arraycopy(values, firstIndex + lane * count, output, 0, count);
   }
 
+  boolean compressesLanes() {
+    return VectorSupport.HAS_COMPRESSION;
+  }
+
   @Override
   public void packLanes(int row, long lanes, byte[] output, int offset) {
-    if (!VectorSupport.HAS_COMPRESSION) {
+    if (!compressesLanes()) {
       super.packLanes(row, lanes, output, offset);
       return;
     }
@@ -272,7 +276,7 @@ final class IntRowStore extends NarrowRowStore<int[]> {
 
   @Override
   public void unpackLanes(int row, long lanes, byte[] input, int offset) {
-    if (!VectorSupport.HAS_COMPRESSION) {
+    if (!compressesLanes()) {
       super.unpackLanes(row, lanes, input, offset);
       return;
     }

@@ -19,7 +19,7 @@ abstract sealed class NarrowRowStore<A> extends RowStore permits ShortRowStore, 
 
   NarrowRowStore(RowFormat format, int rowCount, int vectorLength) {
     super(format, rowCount, 2 * vectorLength);
-    secondOffset = Math.min(vectorLength, wordStride - vectorLength);
+    secondOffset = Math.clamp(wordStride - vectorLength, 0, vectorLength);
   }
 
   abstract A getValues();

@@ -17,6 +17,9 @@ public record RowFormat(DistanceLayout layout, int laneCount, int laneBits, bool
 
   public static final int CACHE_LINE_BYTES = 64;
 
+  /** A row of at most this many 32-bit lanes takes half a cache line. */
+  public static final int HALF_LINE_LANE_COUNT = 8;
+
   /** Fewer lanes are scalar, so that their rows need no padding. */
   private static final int MIN_VECTOR_LANE_COUNT = 4;
 
@@ -65,6 +68,9 @@ public record RowFormat(DistanceLayout layout, int laneCount, int laneBits, bool
 
   /** Returns the lanes of a row with their padding. */
   int countPaddedLanes() {
+    if (laneBits == Integer.SIZE && laneCount <= HALF_LINE_LANE_COUNT && isVectorized()) {
+      return HALF_LINE_LANE_COUNT;
+    }
     int lineLength = CACHE_LINE_BYTES * Byte.SIZE / laneBits;
     // A column of narrow lanes may have two cache lines.
     int step = laneCount > lineLength && laneBits < Long.SIZE ? 2 * lineLength : lineLength;
