@@ -4,8 +4,8 @@ import static io.deltaspan.engine.deltastepping.multisource.RowNumbering.TILE_LE
 import static io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs.GROUP_BITS;
 import static io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs.GROUP_LENGTH;
 
-import io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs;
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs;
 import io.deltaspan.engine.graph.GhostValues;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.DistanceLayout;
@@ -182,7 +182,8 @@ public final class MultiSourceGraph {
     OwnedCells cells = OwnedCells.read(exchange, snapshot, budgetBytes);
     RowNumbering numbering = new RowNumbering(exchange, cells, null, layout.isFixedPoint());
     long[] counts =
-        exchange.allReduce(new long[] {numbering.innerArcCount, cells.arcCount}, Exchange.Reducer.SUM);
+        exchange.allReduce(
+            new long[] {numbering.innerArcCount, cells.arcCount}, Exchange.Reducer.SUM);
     boolean hasGroups = (double) counts[0] > MIN_INNER_SHARE * (double) counts[1];
     // Without groups, a budget that lacks room for the cells would hold only scalar lanes.
     boolean fits =
@@ -192,7 +193,14 @@ public final class MultiSourceGraph {
     return Reductions.minValue(exchange, fits ? 1 : 0) == 0
         ? Optional.empty()
         : Optional.of(
-            build(exchange, snapshot.rankOfCell(), cells, layout.getWordCount(), null, numbering, hasGroups));
+            build(
+                exchange,
+                snapshot.rankOfCell(),
+                cells,
+                layout.getWordCount(),
+                null,
+                numbering,
+                hasGroups));
   }
 
   private static MultiSourceGraph build(

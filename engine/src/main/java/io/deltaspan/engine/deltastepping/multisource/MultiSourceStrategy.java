@@ -6,9 +6,7 @@ import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.deltastepping.single.PlainBatchWriter;
 import io.deltaspan.engine.deltastepping.single.PlainStrategy;
-import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.graph.GraphShape;
-import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.strategy.SearchMethod;
 import io.deltaspan.engine.strategy.SearchProblem;
 import io.deltaspan.format.PartSource;
@@ -19,7 +17,6 @@ import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -79,7 +76,8 @@ public final class MultiSourceStrategy extends PlainStrategy {
     if (Reductions.minValue(exchange, cached == null ? 0 : 1) > 0) {
       return Optional.of(Objects.requireNonNull(cached));
     }
-    Optional<MultiSourceGraph> graph = MultiSourceGraph.buildForSnapshot(exchange, snapshot, worker.getMemoryBudgetBytes());
+    Optional<MultiSourceGraph> graph =
+        MultiSourceGraph.buildForSnapshot(exchange, snapshot, worker.getMemoryBudgetBytes());
     graph.ifPresent(built -> snapshot.parts().putDerived(key, built, built.getMemoryBytes()));
     return graph;
   }

@@ -1,9 +1,9 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.runtime.Exchange;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -7,9 +7,7 @@ import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.engine.deltastepping.single.CellTable;
 import io.deltaspan.engine.deltastepping.single.PlainBatchWriter;
-import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.graph.GraphShape;
-import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.SourceBatchPart;
@@ -154,8 +152,7 @@ final class ReplicatedBatch {
                 snapshot.layout(), snapshot.parts(), new int[snapshot.rankOfCell().length]);
         Exchange ownExchange = new SingleWorkerExchange(exchange::checkAborted);
         entry.set(
-            MultiSourceGraph.buildForSnapshot(ownExchange, whole, Long.MAX_VALUE)
-                .orElseThrow());
+            MultiSourceGraph.buildForSnapshot(ownExchange, whole, Long.MAX_VALUE).orElseThrow());
       }
       return Objects.requireNonNull(entry.get());
     }

@@ -150,8 +150,7 @@ final class RowNumbering {
   }
 
   /** A row is due at about its potential, so a search scans the rows in memory order. */
-  private void sortRows(
-      OwnedCells graphs, Map<Integer, long[]> potentialsOfCell, int count) {
+  private void sortRows(OwnedCells graphs, Map<Integer, long[]> potentialsOfCell, int count) {
     long[] potentials = new long[count];
     int offset = 0;
     for (SearchGraph graph : graphs) {

@@ -6,7 +6,6 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.TestJobs;
-import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.plan.SearchPlanner;
 import io.deltaspan.engine.strategy.SearchMethod;
 import io.deltaspan.engine.strategy.SearchProblem;
@@ -113,8 +112,8 @@ class FullSizePlanTest {
             TestJobs.generateGraph(GraphGenerator.create("transport", 17, 3)),
             new PartitionOptions(100, 12_000));
     AssignedSnapshot assigned = snapshot.assignCells(1);
-    return MultiSourceGraph.buildForSnapshot(exchange, assigned,
-        bytesPerVertex * snapshot.layout().vertexCount());
+    return MultiSourceGraph.buildForSnapshot(
+        exchange, assigned, bytesPerVertex * snapshot.layout().vertexCount());
   }
 
   private static int[] repeatValue(int count, int value) {

@@ -6,12 +6,13 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.batch.SourceBatchOutput;
+import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.deltastepping.multisource.rows.GroupArcs;
 import io.deltaspan.engine.deltastepping.single.PlainBatchWriter;
-import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.hierarchy.ChildJvm;
+import io.deltaspan.engine.strategy.CollectiveStrategy;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Optimization;
@@ -21,11 +22,8 @@ import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
-import io.deltaspan.engine.batch.SourceBatchRequest;
-import io.deltaspan.engine.strategy.CollectiveStrategy;
-import java.util.Optional;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.EnumSet;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -33,6 +31,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -88,13 +87,14 @@ class GroupSearchTest {
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 1, TestSnapshots.NO_HUBS, 0);
 
     for (int laneCount : new int[] {8, 16}) {
-      verifySearch(graph, snapshot, LongStream.range(0, 16).toArray(), 1, laneCount, 0, same -> same);
+      verifySearch(
+          graph, snapshot, LongStream.range(0, 16).toArray(), 1, laneCount, 0, same -> same);
     }
   }
 
   /**
-   * The cells take 67 bytes per vertex, their graph 57, and a block 65 or 33. The first budget reads
-   * each cell once, and the next two read some again. Then separate searches take over.
+   * The cells take 67 bytes per vertex, their graph 57, and a block 65 or 33. The first budget
+   * reads each cell once, and the next two read some again. Then separate searches take over.
    */
   @ParameterizedTest
   @CsvSource({"250, true", "135, true", "115, true", "90, false"})
@@ -119,7 +119,9 @@ class GroupSearchTest {
 
     assertThat(output.isPresent()).isEqualTo(expected);
     output.ifPresent(
-        stored -> TestJobs.verifyBatch(new SequentialDijkstra(graph), snapshot, sourceIds, batch, stored));
+        stored ->
+            TestJobs.verifyBatch(
+                new SequentialDijkstra(graph), snapshot, sourceIds, batch, stored));
   }
 
   @Test

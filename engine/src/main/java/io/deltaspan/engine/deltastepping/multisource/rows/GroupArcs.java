@@ -44,7 +44,7 @@ public final class GroupArcs {
   }
 
   public void addArc(int row, int targetRow, long weight) {
-    arcs[starts[row + 1]++] = (int) weight << GROUP_BITS | targetRow & GROUP_LENGTH - 1;
+    arcs[starts[row + 1]++] = (int) weight << GROUP_BITS | (targetRow & (GROUP_LENGTH - 1));
   }
 
   public int countArcs(int fromRow, int toRow) {

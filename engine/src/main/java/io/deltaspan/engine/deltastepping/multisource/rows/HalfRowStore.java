@@ -38,10 +38,13 @@ final class HalfRowStore extends IntRowStore {
       int row = firstRow + Long.numberOfTrailingZeros(rest);
       pendingRows &= ~(1L << row);
       innerArcCount += arcs.countArcs(row, row + 1);
-      for (int position = arcs.starts[row], end = arcs.starts[row + 1]; position < end; position++) {
+      for (int position = arcs.starts[row], end = arcs.starts[row + 1];
+          position < end;
+          position++) {
         int arc = arcs.arcs[position];
         int headIndex = findIndex(firstRow + (arc & GROUP_LENGTH - 1));
-        pendingRows |= -relaxArc(values, findIndex(row), headIndex, arc >>> GROUP_BITS) >>> 63 << arc;
+        pendingRows |=
+            -relaxArc(values, findIndex(row), headIndex, arc >>> GROUP_BITS) >>> 63 << arc;
       }
     }
     return pendingRows;

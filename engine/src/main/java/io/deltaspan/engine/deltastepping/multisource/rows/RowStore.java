@@ -66,7 +66,10 @@ public abstract sealed class RowStore permits NarrowRowStore, LongRowStore {
     }
     return switch (format.laneBits()) {
       case Short.SIZE -> new ShortRowStore(format, rowCount);
-      case Integer.SIZE -> format.countPaddedLanes() < IntRowStore.LENGTH ? new HalfRowStore(format, rowCount) : new IntRowStore(format, rowCount);
+      case Integer.SIZE ->
+          format.countPaddedLanes() < IntRowStore.LENGTH
+              ? new HalfRowStore(format, rowCount)
+              : new IntRowStore(format, rowCount);
       default ->
           format.layout().getWordCount() == 2
               ? new PairRowStore(format, rowCount)
