@@ -61,9 +61,19 @@ public final class Collectives {
   /** Returns the values of all workers' {@code proposals} by ascending order, which is unique. */
   public static <T> List<T> gatherAll(
       Exchange exchange, List<Proposal<T>> proposals, Class<T> type) {
-    long[] operand =
-        proposals.stream().map(Collectives::encodeProposal).flatMapToLong(Arrays::stream).toArray();
-    return decodeProposals(exchange.allReduce(operand, Collectives::concatenate), type).stream()
+    return decodeValues(exchange.allReduce(encodeProposals(proposals), Collectives::concatenate), type);
+  }
+
+  static long[] encodeProposals(List<? extends Proposal<?>> proposals) {
+    return proposals.stream()
+        .map(Collectives::encodeProposal)
+        .flatMapToLong(Arrays::stream)
+        .toArray();
+  }
+
+  /** Returns the values of concatenated results of {@link #encodeProposals}, by ascending order. */
+  static <T> List<T> decodeValues(long[] words, Class<T> type) {
+    return decodeProposals(words, type).stream()
         .sorted(Comparator.comparingLong(Proposal::order))
         .map(Proposal::value)
         .toList();
@@ -91,8 +101,7 @@ public final class Collectives {
       failures.runAction(
           0, () -> supplier.get().ifPresent(value -> proposals.add(new Proposal<>(0, value))));
     }
-    failures.throwFirstFailure();
-    return selectFirst(exchange, proposals, type).map(Proposal::value);
+    return failures.gatherAll(proposals, type).stream().findFirst();
   }
 
   /** Calls {@code action} for slices of {@code [0, count)}, equally often on all workers. */

@@ -6,10 +6,14 @@ import io.deltaspan.runtime.Collectives.Proposal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Keeps a worker's failures until a collective call, so that all workers throw the same one. */
 public final class DeferredFailures {
   record Failure(ErrorCode code, String message) {}
+
+  /** Replaces encoded proposals, of which each has at least two words. */
+  private static final long[] FAILED = new long[1];
 
   private final Exchange exchange;
   private final List<Proposal<Failure>> failures = new ArrayList<>();
@@ -44,6 +48,36 @@ public final class DeferredFailures {
 
   public boolean hasLocalFailure() {
     return !failures.isEmpty();
+  }
+
+  /**
+   * Collective: {@link #throwFirstFailure}, and then {@link Collectives#gatherAll}. Without a
+   * failure, both take one superstep.
+   */
+  public <T> List<T> gatherAll(List<Proposal<T>> proposals, Class<T> type) {
+    return exchangeAndGather(_ -> proposals, (_, _) -> {}, type);
+  }
+
+  /** Like {@link #gatherAll}, for a {@code producer} that also sends records, and may fail. */
+  public <T> List<T> exchangeAndGather(
+      Function<Exchange.Outbox, List<Proposal<T>>> producer,
+      Exchange.FrameHandler handler,
+      Class<T> type) {
+    long[] words =
+        exchange.runSuperstep(
+            outbox -> {
+              List<Proposal<T>> proposals = producer.apply(outbox);
+              return hasLocalFailure() ? FAILED.clone() : Collectives.encodeProposals(proposals);
+            },
+            handler,
+            (left, right) ->
+                left.length == FAILED.length || right.length == FAILED.length
+                    ? FAILED.clone()
+                    : Collectives.concatenate(left, right));
+    if (words.length == FAILED.length) {
+      throwFirstFailure();
+    }
+    return Collectives.decodeValues(words, type);
   }
 
   /** Collective: throws, on all workers, the failure with the lowest order that any worker has. */

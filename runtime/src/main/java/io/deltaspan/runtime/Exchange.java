@@ -41,6 +41,19 @@ public interface Exchange {
     Reducer MIN = forEachElement(Math::min);
     Reducer MAX = forEachElement(Math::max);
 
+    /** Takes the maximum of the first {@code maxCount} elements, and the sum of the others. */
+    static Reducer createMaxAndSum(int maxCount) {
+      return (accumulator, operand) -> {
+        for (int index = 0; index < accumulator.length; index++) {
+          accumulator[index] =
+              index < maxCount
+                  ? Math.max(accumulator[index], operand[index])
+                  : accumulator[index] + operand[index];
+        }
+        return accumulator;
+      };
+    }
+
     static Reducer forEachElement(LongBinaryOperator operator) {
       return (accumulator, operand) -> {
         Arrays.setAll(

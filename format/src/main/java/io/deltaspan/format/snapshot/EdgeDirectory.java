@@ -52,6 +52,27 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
         parts.getDecoded(layers.shardTablePart(), SHARD_TABLE));
   }
 
+  /** The stored parts that every lookup needs. */
+  public record Head(byte[] shardTable, byte[] overlay) {
+    public static Head read(PartSource parts, SnapshotLayers layers) {
+      return new Head(
+          parts.readPart(layers.shardTablePart()), parts.readPart(layers.findEdgeOverlayPart()));
+    }
+
+    /** Puts the decoded parts in the cache of {@code parts}, which then need not read them. */
+    public void fillCache(PartSource parts, SnapshotLayers layers) {
+      cachePart(parts, layers.shardTablePart(), SHARD_TABLE, shardTable);
+      cachePart(parts, layers.findEdgeOverlayPart(), OVERLAY, overlay);
+    }
+
+    private static <T> void cachePart(
+        PartSource parts, int partId, PartSource.Decoder<T> decoder, byte[] content) {
+      var _ =
+          parts.getComposed(
+              partId, decoder, () -> decoder.function().apply(content), decoder.sizeInBytes());
+    }
+  }
+
   public int countShards() {
     return shardFirstIds.length;
   }

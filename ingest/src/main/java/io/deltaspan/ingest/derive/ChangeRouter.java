@@ -57,7 +57,7 @@ final class ChangeRouter implements ChangeTable.Router {
   private final LoadMemory memory;
   private final Function<ChangeTable, SnapshotDeriver.Assignment> assigner;
   private final int cellCount;
-  private final EdgeDirectory directory;
+  private final DirectoryPrefetcher prefetcher;
   private final RowViolations violations;
   private final List<RowPartitions> routedTables = new ArrayList<>();
   private BaseSnapshot base;
@@ -76,7 +76,7 @@ final class ChangeRouter implements ChangeTable.Router {
     this.violations = violations;
     exchange = worker.getExchange();
     cellCount = base.layout().countCells();
-    directory = base.openEdgeDirectory();
+    prefetcher = new DirectoryPrefetcher(exchange, base);
   }
 
   /**
@@ -99,6 +99,7 @@ final class ChangeRouter implements ChangeTable.Router {
       base = base.withRanks(assignment.rankOfCell(), assignment.rankOfEdgeShard());
       delegatesLookups = assignment.delegatesLookups();
     }
+    EdgeDirectory directory = openDirectory();
     worker.reportProgress("finding the changed edges", 0);
     int batchLength =
         Math.clamp(memory.budgetBytes() / BUDGET_PER_BATCH_ROW, MIN_BATCH_LENGTH, MAX_BATCH_LENGTH);
@@ -117,7 +118,7 @@ final class ChangeRouter implements ChangeTable.Router {
         exchange,
         this::findRank,
         sender -> {
-          LookupWindow window = new LookupWindow(sender, batcher, batchLength / 2);
+          LookupWindow window = new LookupWindow(directory, sender, batcher, batchLength / 2);
           producer.accept(
               chunk -> window.sendRanges(directory.shardFirstIds(), RowPartitions.sortRows(chunk)));
           window.finishLookups(0);
@@ -161,13 +162,15 @@ final class ChangeRouter implements ChangeTable.Router {
     /** {@code entries} are empty if the rows fill too little of their pages. */
     private record Lookup(int shard, long[][] columns, Future<Optional<EdgeEntries>> entries) {}
 
+    private final EdgeDirectory directory;
     private final RowPartitions.Sender sender;
     private final CellBatcher batcher;
     private final long maxRowCount;
     private final Queue<Lookup> lookups = new ArrayDeque<>();
     private long rowCount;
 
-    LookupWindow(RowPartitions.Sender sender, CellBatcher batcher, long maxRowCount) {
+    LookupWindow(EdgeDirectory directory, RowPartitions.Sender sender, CellBatcher batcher, long maxRowCount) {
+      this.directory = directory;
       this.sender = sender;
       this.batcher = batcher;
       this.maxRowCount = maxRowCount;
@@ -220,6 +223,16 @@ final class ChangeRouter implements ChangeTable.Router {
     return table.change == Change.UPDATE_WEIGHTS
         && base.layout().directed()
         && table.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT);
+  }
+
+  /** Collective: returns the base's directory, and shares its head if no table has. */
+  EdgeDirectory openDirectory() {
+    return prefetcher.openDirectory();
+  }
+
+  /** Returns the directory's largest id on one worker, and -1 on all others. */
+  long awaitMaxEdgeId() {
+    return prefetcher.awaitMaxEdgeId();
   }
 
   /** Collective: checks the ids that need not be in the base, and so may reach no cell. */

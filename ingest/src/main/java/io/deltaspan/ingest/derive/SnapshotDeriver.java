@@ -97,12 +97,14 @@ public final class SnapshotDeriver {
   private final SnapshotWriter writer;
   private final ColumnWriter columns;
   private int writtenCellCount;
+  private int writtenTopologyCount;
   private long ownIgnoredWeightCount;
 
   private SnapshotDeriver(
       Worker worker,
       LoadMemory memory,
       BaseSnapshot base,
+      EdgeDirectory edgeDirectory,
       List<ChangeTable> tables,
       RowViolations violations,
       ColumnWriter columns,
@@ -116,7 +118,7 @@ public final class SnapshotDeriver {
     exchange = worker.getExchange();
     layers = Objects.requireNonNull(base.layout().layers(), "the base must be stored in layers");
     this.violations = violations;
-    edgeDirectory = base.openEdgeDirectory();
+    this.edgeDirectory = edgeDirectory;
     edgeEntries = new EdgeDirectoryBuilder(worker, memory.store());
     vertexDirectory = new DirectoryEditor(exchange, base);
     edgeRouter = new EdgeRouter(exchange, base);
@@ -146,15 +148,16 @@ public final class SnapshotDeriver {
     ValueTable addedEdges = tables.isEmpty() ? null : tables.getLast().attributes;
     ColumnWriter columns =
         ColumnWriter.forDerivation(reader, base, addedEdges, changes.readAttributeUpdates(tables));
-    return new SnapshotDeriver(worker, memory, base, tables, violations, columns, notes)
+    return new SnapshotDeriver(worker, memory, base, router.openDirectory(), tables, violations, columns, notes)
         .applyTables(
             router.listRoutedTables(),
+            router.awaitMaxEdgeId(),
             context.nodeIdOfRank(),
             FormatSelector.create(base, request, tables));
   }
 
   private Result applyTables(
-      List<RowPartitions> routedTables, int[] nodeIdOfRank, FormatSelector formats) {
+      List<RowPartitions> routedTables, long ownMaxEdgeId, int[] nodeIdOfRank, FormatSelector formats) {
     Map<ColumnRole, String> columnNames = new TreeMap<>();
     InputSchema schema = base.schema();
     for (ChangeTable table : tables) {
@@ -174,20 +177,13 @@ public final class SnapshotDeriver {
     WeightEditor weights =
         new WeightEditor(base, schema, findTable(Change.UPDATE_WEIGHTS), routedTables, violations);
     WeightFormat format = formats.selectFormat(exchange, base, weights, violations);
-    long maxEdgeId =
-        Reductions.maxValue(
-            exchange,
-            exchange.getRank() == 0
-                ? Math.max(
-                    edgeDirectory.findMaxEdgeId(),
-                    Objects.requireNonNullElse(schema.maxEdgeId(), -1L))
-                : -1);
+    long maxEdgeId = Math.max(ownMaxEdgeId, Objects.requireNonNullElse(schema.maxEdgeId(), -1L));
     ChangeTable additions = findTable(Change.ADD_EDGES);
     if (additions != null) {
       // A cell cannot store an id twice.
       violations.refuseFirstViolation(tables);
       memory.store().setHeapLimit(memory.budgetBytes() / 4);
-      maxEdgeId = numberEdges(additions, maxEdgeId);
+      maxEdgeId = numberEdges(additions, Reductions.maxValue(exchange, maxEdgeId));
       for (EdgeBatch batch : additions.addedEdges) {
         WeightConverter.convertRows(batch.weights(), batch.arcCodes(), additions.format, format);
       }
@@ -195,13 +191,18 @@ public final class SnapshotDeriver {
     }
     LayoutBuilder totals = writeCells(weights, format);
     violations.refuseFirstViolation(tables);
-    long ignoredWeightCount = Reductions.sumValue(exchange, ownIgnoredWeightCount);
+    long[] counts =
+        exchange.allReduce(
+            new long[] {maxEdgeId, ownIgnoredWeightCount, writtenCellCount, writtenTopologyCount},
+            Exchange.Reducer.createMaxAndSum(1));
+    maxEdgeId = counts[0];
+    long ignoredWeightCount = counts[1];
     if (ignoredWeightCount > 0) {
       notes.add(
           "ignored %d weight(s) of directions that the direction column has closed"
               .formatted(ignoredWeightCount));
     }
-    SnapshotLayout layout = finishSnapshot(totals);
+    SnapshotLayout layout = finishSnapshot(totals, counts[2], counts[3] > 0);
     TextIds textIds = base.textIds();
     if (textIds != null && additions != null && additions.mayHaveOtherSpellings) {
       textIds = new TextIds(textIds.seed(), textIds.firstPart(), false);
@@ -307,6 +308,7 @@ public final class SnapshotDeriver {
   private void writeTopology(CellTopology old, CellRows rows, CellEditor editor) {
     CellTopology topology = rows.topology();
     writer.writeCell(rows);
+    writtenTopologyCount++;
     columns.addCell(topology);
     vertexDirectory.addCell(old, topology);
     if (editor.hasAdditions()) {
@@ -325,11 +327,16 @@ public final class SnapshotDeriver {
   }
 
   /** Collective: writes the directories, and adds up the counts. */
-  private SnapshotLayout finishSnapshot(LayoutBuilder totals) {
+  private SnapshotLayout finishSnapshot(
+      LayoutBuilder totals, long changedCellCount, boolean changesTopology) {
     SnapshotLayout old = base.layout();
-    vertexDirectory.writeParts(worker::writePart);
-    long[] shardFirstIds =
-        edgeEntries.updateDirectory(edgeDirectory, Math.ceilDiv(old.edgeCount(), old.countCells()));
+    long[] shardFirstIds = edgeDirectory.shardFirstIds();
+    if (changesTopology) {
+      vertexDirectory.writeParts(worker::writePart);
+      shardFirstIds =
+          edgeEntries.updateDirectory(
+              edgeDirectory, Math.ceilDiv(old.edgeCount(), old.countCells()));
+    }
     SnapshotLayout layout =
         totals.buildLayout(
             exchange,
@@ -346,7 +353,7 @@ public final class SnapshotDeriver {
     notes.add(
         "changed %d of %d cells, and added %d new vertex id(s)"
             .formatted(
-                Reductions.sumValue(exchange, writtenCellCount),
+                changedCellCount,
                 old.countCells(),
                 layout.vertexCount() - old.vertexCount()));
     return layout;

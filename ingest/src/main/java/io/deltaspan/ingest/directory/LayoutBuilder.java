@@ -11,6 +11,9 @@ import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
+import io.deltaspan.runtime.Collectives;
+import java.nio.LongBuffer;
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -140,13 +143,35 @@ public final class LayoutBuilder {
    */
   public SnapshotLayout buildLayout(Exchange exchange, int edgeShardCount, boolean choosesScale) {
     SnapshotLayers layers = Objects.requireNonNull(base.layers());
-    Totals changes = Reductions.reduceRecord(exchange, totals, Exchange.Reducer.SUM);
-    int[] cellVertexCounts = addCounts(exchange, base.cellVertexCounts(), vertexCounts);
+    long[] spanCounts = addedSpan.counts();
+    Arrays.setAll(spanCounts, bit -> spanCounts[bit] - removedSpan.counts()[bit]);
+    long[] scalars = {
+      maxWeightLength,
+      totals.edgeCount,
+      totals.closedEdgeCount,
+      totals.cutEdgeCount,
+      totals.hubCount,
+      totals.boundaryCount,
+      wideCells.edgeCount(),
+      wideCells.arcCount()
+    };
+    LongBuffer reduced =
+        LongBuffer.wrap(
+            exchange.allReduce(
+                Stream.of(scalars, vertexCounts, rowCounts, spanCounts)
+                    .reduce(Collectives::concatenate)
+                    .orElseThrow(),
+                Exchange.Reducer.createMaxAndSum(1)));
+    int weightLength = (int) reduced.get();
+    Totals changes =
+        new Totals(reduced.get(), reduced.get(), reduced.get(), reduced.get(), reduced.get());
+    WideCells wideChanges = new WideCells(reduced.get(), reduced.get());
+    int[] cellVertexCounts = addCounts(base.cellVertexCounts(), reduced);
+    int[] cellRowCounts = addCounts(base.cellEdgeCounts(), reduced);
     WeightSpan span = null;
     if (format.exactSums() != null) {
-      long[] counts = addedSpan.counts();
-      Arrays.setAll(counts, bit -> counts[bit] - removedSpan.counts()[bit]);
-      span = new WeightSpan(exchange.allReduce(counts, Exchange.Reducer.SUM));
+      reduced.get(spanCounts);
+      span = new WeightSpan(spanCounts);
       if (layers.weightSpan() != null) {
         span.addSparseCounts(layers.weightSpan());
       }
@@ -161,11 +186,11 @@ public final class LayoutBuilder {
         base.cutEdgeCount() + changes.cutEdgeCount,
         base.directoryShardCount(),
         cellVertexCounts,
-        addCounts(exchange, base.cellEdgeCounts(), rowCounts),
+        cellRowCounts,
         base.directoryOverlayPart(),
         Objects.requireNonNullElse(base.wideCells(), WideCells.NONE)
-            .add(Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM)),
-        Math.max(base.maxWeightLength(), (int) Reductions.maxValue(exchange, maxWeightLength)),
+            .add(wideChanges),
+        Math.max(base.maxWeightLength(), weightLength),
         new SnapshotLayers(
             layers.cellCount(),
             layers.shardTablePart(),
@@ -175,10 +200,10 @@ public final class LayoutBuilder {
         false);
   }
 
-  private static int[] addCounts(Exchange exchange, int[] counts, long[] ownChanges) {
-    long[] changes = exchange.allReduce(ownChanges, Exchange.Reducer.SUM);
-    return IntStream.range(0, counts.length)
-        .map(cell -> Math.toIntExact(counts[cell] + changes[cell]))
-        .toArray();
+  /** Adds the next values of {@code changes} to a copy of {@code counts}. */
+  private static int[] addCounts(int[] counts, LongBuffer changes) {
+    int[] sums = new int[counts.length];
+    Arrays.setAll(sums, cell -> Math.toIntExact(counts[cell] + changes.get()));
+    return sums;
   }
 }

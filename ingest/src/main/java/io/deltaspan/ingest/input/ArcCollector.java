@@ -139,6 +139,12 @@ final class ArcCollector {
 
   /** Throws for the first row that {@link #inspectRows} found at fault. A collective call. */
   void validateRows() {
+    if (input.mayHaveFinding(this::refuseFaultyRows)) {
+      refuseFaultyRows();
+    }
+  }
+
+  private void refuseFaultyRows() {
     // Whether a direction column counts is a question about the whole list, which the base settled.
     boolean isDirectionSettled =
         (request.directionValues() != null && !request.directionValues().isEmpty())

@@ -100,7 +100,7 @@ final class FileInspector implements AutoCloseable {
       shareFirstLayout(files);
     }
     Map<Integer, Inspection> decoded = decodeLargeFiles(files);
-    exchange.exchangeRecords(
+    return failures.exchangeAndGather(
         outbox -> {
           for (int index = 0; index < files.size() && !failures.hasLocalFailure(); index++) {
             if (!isOwnFile(files, index)) {
@@ -123,14 +123,14 @@ final class FileInspector implements AutoCloseable {
               failures.addFailure(index, failure);
             }
           }
+          return inspections;
         },
         (_, records) -> {
           while (records.hasRemaining()) {
             receiveRecord(records);
           }
-        });
-    failures.throwFirstFailure();
-    return Collectives.gatherAll(exchange, inspections, Inspection.class);
+        },
+        Inspection.class);
   }
 
   private boolean isOwnFile(List<FileContent> files, int index) {

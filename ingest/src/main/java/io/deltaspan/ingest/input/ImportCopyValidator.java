@@ -8,6 +8,7 @@ import io.deltaspan.tables.ContentDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Refuses an imported file whose copies differ between nodes, as while it is being distributed. A
@@ -26,11 +27,15 @@ record ImportCopyValidator(Exchange exchange, InputReader.NodeContext context) {
         imports.stream()
             .mapToLong(file -> context.importVersions().computeDigest(file.name()))
             .toArray();
-    long[] minima = exchange.allReduce(versions.clone(), Exchange.Reducer.MIN);
-    long[] maxima = exchange.allReduce(versions, Exchange.Reducer.MAX);
+    // The largest complement is that of the smallest version.
+    long[] maxima =
+        exchange.allReduce(
+            LongStream.concat(Arrays.stream(versions), Arrays.stream(versions).map(each -> ~each))
+                .toArray(),
+            Exchange.Reducer.MAX);
     List<SourceFile> copies =
         IntStream.range(0, imports.size())
-            .filter(index -> minima[index] != maxima[index])
+            .filter(index -> maxima[index] != ~maxima[versions.length + index])
             .mapToObj(imports::get)
             .toList();
     if (!copies.isEmpty()) {

@@ -10,35 +10,48 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Makes all workers agree on the names and sizes of a request's files. */
 record ImportListing(Exchange exchange, LoadRequest request, InputReader.NodeContext context) {
   /** Collective. Throws if imports changed since an earlier call with the same context. */
   List<SourceFile> listFiles() {
-    if (request.files().stream().allMatch(file -> file.chunks() != null)) {
+    if (!hasImports()) {
       return listOwnFiles();
     }
-    List<SourceFile> firstFiles =
-        List.of(
-            Collectives.computeOnce(
-                    exchange,
-                    () -> Optional.of(listOwnFiles().toArray(SourceFile[]::new)),
-                    SourceFile[].class)
-                .orElseThrow());
+    // Any other listing matters only if the first lacks shards, and then most of them do.
+    List<ShardedImports.Listing> listings =
+        gatherListings(own -> exchange.getRank() == 0 || ShardedImports.hasAbsentShards(own));
+    List<SourceFile> firstFiles = listings.getFirst().files();
+    boolean hasAllNodes = listings.size() == Arrays.stream(context.nodeIdOfRank()).distinct().count();
     List<SourceFile> files =
         ShardedImports.hasAbsentShards(firstFiles)
-            ? ShardedImports.mergeListings(gatherListings())
+            ? ShardedImports.mergeListings(hasAllNodes ? listings : gatherListings(_ -> true))
             : firstFiles;
-    DeferredFailures.runOnAll(
-        exchange,
-        () -> {
-          requireSameListing(files);
-          files.stream()
-              .filter(file -> file.nodeIds() == null || file.nodeIds().contains(getNodeId()))
-              .forEach(this::recordVersion);
-        });
+    requireSameFiles(files);
     return files;
+  }
+
+  /**
+   * Collective: throws if a node has other imports than {@code files}, or other versions than in an
+   * earlier call with the same context.
+   */
+  void requireSameFiles(List<SourceFile> files) {
+    if (hasImports()) {
+      DeferredFailures.runOnAll(
+          exchange,
+          () -> {
+            requireSameListing(files);
+            files.stream()
+                .filter(file -> file.nodeIds() == null || file.nodeIds().contains(getNodeId()))
+                .forEach(this::recordVersion);
+          });
+    }
+  }
+
+  private boolean hasImports() {
+    return request.files().stream().anyMatch(file -> file.chunks() == null);
   }
 
   private List<SourceFile> listOwnFiles() {
@@ -60,20 +73,24 @@ record ImportListing(Exchange exchange, LoadRequest request, InputReader.NodeCon
     }
   }
 
-  private List<ShardedImports.Listing> gatherListings() {
+  /** Collective: returns the listing of each node for whose files {@code isNeeded} holds, by rank. */
+  private List<ShardedImports.Listing> gatherListings(Predicate<List<SourceFile>> isNeeded) {
     List<Proposal<ShardedImports.Listing>> proposals = new ArrayList<>();
-    DeferredFailures.runOnAll(
-        exchange,
-        () -> {
-          if (isFirstWorkerOfNode()) {
-            proposals.add(new Proposal<>(exchange.getRank(), createOwnListing()));
-          }
-        });
-    return Collectives.gatherAll(exchange, proposals, ShardedImports.Listing.class);
+    DeferredFailures failures = new DeferredFailures(exchange);
+    if (isFirstWorkerOfNode()) {
+      failures.runAction(
+          exchange.getRank(),
+          () -> {
+            List<SourceFile> files = listOwnFiles();
+            if (isNeeded.test(files)) {
+              proposals.add(new Proposal<>(exchange.getRank(), createOwnListing(files)));
+            }
+          });
+    }
+    return failures.gatherAll(proposals, ShardedImports.Listing.class);
   }
 
-  private ShardedImports.Listing createOwnListing() {
-    List<SourceFile> files = listOwnFiles();
+  private ShardedImports.Listing createOwnListing(List<SourceFile> files) {
     files.forEach(this::recordVersion);
     long[] versions =
         files.stream()

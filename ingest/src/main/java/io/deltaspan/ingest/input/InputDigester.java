@@ -1,6 +1,7 @@
 package io.deltaspan.ingest.input;
 
 import static io.deltaspan.tables.ContentDigest.BLOCK_BYTES;
+import static io.deltaspan.tables.ContentDigest.WORD_COUNT;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.runtime.DeferredFailures;
@@ -8,6 +9,7 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.ContentDigest;
 import io.deltaspan.tables.FileContent;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -59,6 +61,13 @@ public final class InputDigester {
     void acceptRange(long offset, byte[] bytes, int from, int to);
   }
 
+  /** Returns the listed files of {@code selected}, the request for one table. */
+  List<SourceFile> selectFiles(LoadRequest selected) {
+    return files.stream()
+        .filter(file -> selected.files().stream().limit(1).anyMatch(own -> own.change() == file.change()))
+        .toList();
+  }
+
   /** Returns the listener for the ranges of {@code file}. */
   RangeListener createListener(SourceFile file) {
     int index = indexOfFile.getOrDefault(file, DUPLICATE);
@@ -92,15 +101,22 @@ public final class InputDigester {
 
   /** Collective: hashes each remaining block on a worker whose node stores it, if there is one. */
   public LoadFingerprint computeFingerprint() {
-    long[] words = new long[Math.ceilDiv(firstBlocks[files.size()], Long.SIZE)];
-    digestOfBlock.keySet().forEach(block -> words[block / Long.SIZE] |= 1L << block);
-    BitSet hashedBlocks = BitSet.valueOf(exchange.allReduce(words, Exchange.Reducer.SUM));
-    DeferredFailures.runOnAll(exchange, () -> hashOtherBlocks(hashedBlocks));
-    long[] sum =
-        digestOfBlock.values().stream()
-            .reduce(new long[ContentDigest.WORD_COUNT], ContentDigest::addWords);
-    return LoadFingerprint.create(
-        ContentDigest.formatWords(exchange.allReduce(sum, Exchange.Reducer.SUM)), request, files);
+    int blockCount = firstBlocks[files.size()];
+    // The sum of the digests, and then a bit for each block in it.
+    long[] words = Arrays.copyOf(sumOwnDigests(), WORD_COUNT + Math.ceilDiv(blockCount, Long.SIZE));
+    digestOfBlock.keySet().forEach(block -> words[WORD_COUNT + block / Long.SIZE] |= 1L << block);
+    long[] totals = exchange.allReduce(words, Exchange.Reducer.SUM);
+    long[] sum = Arrays.copyOf(totals, WORD_COUNT);
+    BitSet hashedBlocks = BitSet.valueOf(Arrays.copyOfRange(totals, WORD_COUNT, totals.length));
+    if (hashedBlocks.cardinality() < blockCount) {
+      DeferredFailures.runOnAll(exchange, () -> hashOtherBlocks(hashedBlocks));
+      sum = exchange.allReduce(sumOwnDigests(), Exchange.Reducer.SUM);
+    }
+    return LoadFingerprint.create(ContentDigest.formatWords(sum), request, files);
+  }
+
+  private long[] sumOwnDigests() {
+    return digestOfBlock.values().stream().reduce(new long[WORD_COUNT], ContentDigest::addWords);
   }
 
   private void hashOtherBlocks(BitSet hashedBlocks) {

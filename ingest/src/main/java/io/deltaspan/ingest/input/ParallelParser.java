@@ -68,7 +68,6 @@ final class ParallelParser {
               failures.runAction(chunk.index(), () -> parseChunk(chunk, prefix));
             }
           });
-      failures.throwFirstFailure();
     } while (passRemainders(prefixes));
     return new ParsedInput(
         exchange, plan, parsedChunks, (long) (1e9 * rowCount / Math.max(1, parseNanos)));
@@ -97,18 +96,19 @@ final class ParallelParser {
 
   /**
    * Sends each remainder that changed to the next chunk, and replaces {@code prefixes} by those
-   * received. Returns whether any worker sent one.
+   * received. Returns whether any worker sent one, or throws the first failure of any worker.
    */
   private boolean passRemainders(Map<Chunk, byte[]> prefixes) {
     List<Chunk> changed =
         prefixes.keySet().stream()
+            .filter(_ -> !failures.hasLocalFailure())
             .filter(
                 chunk ->
                     !Arrays.equals(
                         getRemainder(chunk), sentRemainders.getOrDefault(chunk, NO_BYTES)))
             .toList();
     prefixes.clear();
-    long[] changedCount =
+    long[] counts =
         exchange.runSuperstep(
             outbox -> {
               for (Chunk chunk : changed) {
@@ -119,7 +119,7 @@ final class ParallelParser {
                     .putByteArray(getRemainder(chunk));
                 sentRemainders.put(chunk, getRemainder(chunk));
               }
-              return new long[] {changed.size()};
+              return new long[] {changed.size(), failures.hasLocalFailure() ? 1 : 0};
             },
             (_, records) -> {
               while (records.hasRemaining()) {
@@ -127,7 +127,10 @@ final class ParallelParser {
               }
             },
             Exchange.Reducer.SUM);
-    return changedCount[0] > 0;
+    if (counts[1] > 0) {
+      failures.throwFirstFailure();
+    }
+    return counts[0] > 0;
   }
 
   private byte[] getRemainder(Chunk chunk) {

@@ -48,7 +48,16 @@ final class ParsedInput implements ParsedTable {
   private final long[] rowOffsets;
   private final long[] lineOffsets;
   private final long parseRate;
+
+  /** Whether any chunk {@linkplain WeightReader#needsDecimalComma needs a decimal comma}. */
+  private final boolean needsDecimalComma;
+
   private List<Part> parts;
+
+  /** Whether {@link #mayHaveFinding} is running its checks. */
+  private boolean isProbing;
+
+  private boolean hasOwnFinding;
 
   /** A collective call. {@code ownChunks} iterates in the order of the input. */
   ParsedInput(
@@ -65,8 +74,10 @@ final class ParsedInput implements ParsedTable {
     lineOffsets =
         Arrays.stream(offsets)
             .skip(chunkCount)
+            .limit(chunkCount + 1L)
             .map(offset -> offset - offsets[chunkCount])
             .toArray();
+    needsDecimalComma = offsets[2 * chunkCount + 1] > offsets[2 * chunkCount];
     parts = listParts(Set.of());
   }
 
@@ -197,7 +208,22 @@ final class ParsedInput implements ParsedTable {
             inspector.inspectChunk(chunk.fileIndex(), countLinesBefore(chunk), parsed));
   }
 
+  @Override
+  public boolean mayHaveFinding(Runnable checks) {
+    isProbing = true;
+    hasOwnFinding = false;
+    checks.run();
+    isProbing = false;
+    return Reductions.matchAny(exchange, hasOwnFinding);
+  }
+
   private Optional<String> selectFirst(BiFunction<Chunk, ParsedChunk, Optional<String>> inspector) {
+    if (isProbing) {
+      ownChunks.forEach(
+          (chunk, parsed) ->
+              hasOwnFinding = hasOwnFinding || inspector.apply(chunk, parsed).isPresent());
+      return Optional.empty();
+    }
     List<Proposal<String>> findings = new ArrayList<>();
     ownChunks.forEach(
         (chunk, parsed) ->
@@ -230,13 +256,17 @@ final class ParsedInput implements ParsedTable {
   /** Returns the text files in which a weight failed for its decimal comma. A collective call. */
   List<Integer> findFilesWithLateDecimalCommas() {
     long[] flags =
-        findMaxByFile(
-            parsed ->
-                parsed.streamNumberReaders().anyMatch(WeightReader::needsDecimalComma) ? 1 : 0);
+        needsDecimalComma
+            ? findMaxByFile(parsed -> needsDecimalComma(parsed) ? 1 : 0)
+            : new long[0];
     return IntStream.range(0, flags.length)
         .filter(index -> flags[index] > 0 && plan.getLayout(index).dialect() == Dialect.EDGE_LIST)
         .boxed()
         .toList();
+  }
+
+  private static boolean needsDecimalComma(ParsedChunk parsed) {
+    return parsed.streamNumberReaders().anyMatch(WeightReader::needsDecimalComma);
   }
 
   boolean hasLastRowOfFile(Chunk chunk) {
@@ -312,14 +342,15 @@ final class ParsedInput implements ParsedTable {
         - rowOffsets[plan.getFirstChunkIndex(startIndex)];
   }
 
-  /** Returns the prefix sums of all chunks' row counts, followed by their line counts. */
+  /** Returns the prefix sums of all chunks' row counts, followed by their line counts and by the number of chunks that need a decimal comma. */
   private long[] sumPrefixes() {
     int chunkCount = plan.getChunks().size();
-    long[] counts = new long[2 * chunkCount];
+    long[] counts = new long[2 * chunkCount + 1];
     ownChunks.forEach(
         (chunk, parsed) -> {
           counts[chunk.index()] = parsed.getRowCount();
           counts[chunkCount + chunk.index()] = parsed.getLineCount();
+          counts[2 * chunkCount] += needsDecimalComma(parsed) ? 1 : 0;
         });
     return Reductions.sumPrefixes(exchange, counts);
   }

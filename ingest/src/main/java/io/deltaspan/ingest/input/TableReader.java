@@ -80,10 +80,10 @@ public final class TableReader {
 
   ParsedInput parseFiles(LoadRequest selected, ColumnResolver resolver, ValueOptions values) {
     InputScanner.requireFinalNewlines(worker.getExchange(), selected, context);
-    List<SourceFile> sources =
-        new ImportListing(worker.getExchange(), selected, context).listFiles();
-    List<FileContent> files = sources.stream().map(file -> file.openContent(context)).toList();
+    ImportListing listing = new ImportListing(worker.getExchange(), selected, context);
     InputDigester digester = context.digester();
+    List<SourceFile> sources = digester == null ? listing.listFiles() : digester.selectFiles(selected);
+    List<FileContent> files = sources.stream().map(file -> file.openContent(context)).toList();
     List<InputDigester.RangeListener> listeners =
         digester == null ? List.of() : sources.stream().map(digester::createListener).toList();
     try (FileInspector inspector =
@@ -109,7 +109,7 @@ public final class TableReader {
           input = new ParallelParser(worker, plan, reader, memory).parseInput();
         }
         // A part that changed after it was read shows that the others may be of either version.
-        var _ = new ImportListing(worker.getExchange(), selected, context).listFiles();
+        listing.requireSameFiles(sources);
         input.markPipes(
             selected.files().stream()
                 .filter(file -> Boolean.TRUE.equals(file.piped()))

@@ -64,8 +64,12 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
               .mapToLong(reader -> reader.getColumn().getRoundedCount())
               .sum();
     }
-    WeightRange range = new WeightRange(exchange.allReduce(maxMantissas, Exchange.Reducer.MAX));
-    roundedCount = Reductions.sumValue(exchange, roundedCount);
+    int length = maxMantissas.length;
+    long[] operand = Arrays.copyOf(maxMantissas, length + 1);
+    operand[length] = roundedCount;
+    long[] totals = exchange.allReduce(operand, Exchange.Reducer.createMaxAndSum(length));
+    WeightRange range = new WeightRange(Arrays.copyOf(totals, length));
+    roundedCount = totals[length];
     if (roundedCount > 0) {
       notes.add(
           "rounded %d weight(s) to %d decimal(s)"

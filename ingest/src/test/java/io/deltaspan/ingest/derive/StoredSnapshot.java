@@ -445,7 +445,7 @@ record StoredSnapshot(
     }
   }
 
-  private static LoadRequest createRequest(
+  static LoadRequest createRequest(
       List<LoadRequest.InputFile> files, Map<String, Object> options) {
     LoadRequest request = LoadRequest.create("name").withField("files", files);
     for (Map.Entry<String, Object> option : options.entrySet()) {
@@ -454,7 +454,7 @@ record StoredSnapshot(
     return request;
   }
 
-  private static InputReader.NodeContext createContext(Path directory, int workerCount) {
+  static InputReader.NodeContext createContext(Path directory, int workerCount) {
     return new InputReader.NodeContext(
         new SpillDirectory(directory),
         (_, _, _) -> {

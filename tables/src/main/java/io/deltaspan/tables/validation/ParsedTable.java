@@ -38,6 +38,15 @@ public interface ParsedTable {
   /** Returns the finding of the first chunk that has one. */
   Optional<String> findFirst(ChunkInspector inspector);
 
+  /**
+   * Returns false only if no {@link #findFirst} in {@code checks} has a finding. It may run {@code
+   * checks}, which must have no effect then, as if none had one. On workers that takes one
+   * superstep, instead of one for each search.
+   */
+  default boolean mayHaveFinding(Runnable checks) {
+    return true;
+  }
+
   /** Returns, for each file, the largest non-negative value of any of its chunks. */
   long[] findMaxByFile(ToIntFunction<ParsedChunk> measure);
 

@@ -37,12 +37,20 @@ public record TableValidator(
    * @param notePrefix tells this table from the others of the command
    */
   public List<String> validateTable(String notePrefix) {
-    validateRows();
+    boolean mayHaveFinding =
+        table.mayHaveFinding(
+            () -> {
+              validateRows();
+              var _ = validateNotations();
+            });
+    if (mayHaveFinding) {
+      validateRows();
+    }
     validateRowCounts();
     InputColumns inputColumns = validateColumns();
     List<String> notes = listLayoutNotes();
     if (inputColumns.hasLayout(_ -> true)) {
-      notes.addAll(validateNotations());
+      notes.addAll(mayHaveFinding ? validateNotations() : List.of());
       // A list of one column leaves no choice.
       if (columns.getKind() != TableKind.VERTEX_IDS
           || inputColumns.hasLayout(layout -> layout.roles().size() > 1)) {
