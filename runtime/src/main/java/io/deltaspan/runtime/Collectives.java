@@ -61,7 +61,8 @@ public final class Collectives {
   /** Returns the values of all workers' {@code proposals} by ascending order, which is unique. */
   public static <T> List<T> gatherAll(
       Exchange exchange, List<Proposal<T>> proposals, Class<T> type) {
-    return decodeValues(exchange.allReduce(encodeProposals(proposals), Collectives::concatenate), type);
+    return decodeValues(
+        exchange.allReduce(encodeProposals(proposals), Collectives::concatenate), type);
   }
 
   static long[] encodeProposals(List<? extends Proposal<?>> proposals) {

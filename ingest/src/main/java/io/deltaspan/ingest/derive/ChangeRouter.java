@@ -169,7 +169,11 @@ final class ChangeRouter implements ChangeTable.Router {
     private final Queue<Lookup> lookups = new ArrayDeque<>();
     private long rowCount;
 
-    LookupWindow(EdgeDirectory directory, RowPartitions.Sender sender, CellBatcher batcher, long maxRowCount) {
+    LookupWindow(
+        EdgeDirectory directory,
+        RowPartitions.Sender sender,
+        CellBatcher batcher,
+        long maxRowCount) {
       this.directory = directory;
       this.sender = sender;
       this.batcher = batcher;

@@ -148,7 +148,8 @@ public final class SnapshotDeriver {
     ValueTable addedEdges = tables.isEmpty() ? null : tables.getLast().attributes;
     ColumnWriter columns =
         ColumnWriter.forDerivation(reader, base, addedEdges, changes.readAttributeUpdates(tables));
-    return new SnapshotDeriver(worker, memory, base, router.openDirectory(), tables, violations, columns, notes)
+    return new SnapshotDeriver(
+            worker, memory, base, router.openDirectory(), tables, violations, columns, notes)
         .applyTables(
             router.listRoutedTables(),
             router.awaitMaxEdgeId(),
@@ -157,7 +158,10 @@ public final class SnapshotDeriver {
   }
 
   private Result applyTables(
-      List<RowPartitions> routedTables, long ownMaxEdgeId, int[] nodeIdOfRank, FormatSelector formats) {
+      List<RowPartitions> routedTables,
+      long ownMaxEdgeId,
+      int[] nodeIdOfRank,
+      FormatSelector formats) {
     Map<ColumnRole, String> columnNames = new TreeMap<>();
     InputSchema schema = base.schema();
     for (ChangeTable table : tables) {
@@ -353,9 +357,7 @@ public final class SnapshotDeriver {
     notes.add(
         "changed %d of %d cells, and added %d new vertex id(s)"
             .formatted(
-                changedCellCount,
-                old.countCells(),
-                layout.vertexCount() - old.vertexCount()));
+                changedCellCount, old.countCells(), layout.vertexCount() - old.vertexCount()));
     return layout;
   }
 }

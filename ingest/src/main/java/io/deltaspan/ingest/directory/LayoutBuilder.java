@@ -9,15 +9,13 @@ import io.deltaspan.format.snapshot.CellWeights;
 import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.WideCells;
-import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Collectives;
+import io.deltaspan.runtime.Exchange;
 import java.nio.LongBuffer;
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Updates the totals of a layout by the cells that one worker replaces or adds. */
 public final class LayoutBuilder {
@@ -188,8 +186,7 @@ public final class LayoutBuilder {
         cellVertexCounts,
         cellRowCounts,
         base.directoryOverlayPart(),
-        Objects.requireNonNullElse(base.wideCells(), WideCells.NONE)
-            .add(wideChanges),
+        Objects.requireNonNullElse(base.wideCells(), WideCells.NONE).add(wideChanges),
         Math.max(base.maxWeightLength(), weightLength),
         new SnapshotLayers(
             layers.cellCount(),

@@ -1,14 +1,12 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Collectives.Proposal;
 import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -24,7 +22,8 @@ record ImportListing(Exchange exchange, LoadRequest request, InputReader.NodeCon
     List<ShardedImports.Listing> listings =
         gatherListings(own -> exchange.getRank() == 0 || ShardedImports.hasAbsentShards(own));
     List<SourceFile> firstFiles = listings.getFirst().files();
-    boolean hasAllNodes = listings.size() == Arrays.stream(context.nodeIdOfRank()).distinct().count();
+    boolean hasAllNodes =
+        listings.size() == Arrays.stream(context.nodeIdOfRank()).distinct().count();
     List<SourceFile> files =
         ShardedImports.hasAbsentShards(firstFiles)
             ? ShardedImports.mergeListings(hasAllNodes ? listings : gatherListings(_ -> true))
@@ -73,7 +72,9 @@ record ImportListing(Exchange exchange, LoadRequest request, InputReader.NodeCon
     }
   }
 
-  /** Collective: returns the listing of each node for whose files {@code isNeeded} holds, by rank. */
+  /**
+   * Collective: returns the listing of each node for whose files {@code isNeeded} holds, by rank.
+   */
   private List<ShardedImports.Listing> gatherListings(Predicate<List<SourceFile>> isNeeded) {
     List<Proposal<ShardedImports.Listing>> proposals = new ArrayList<>();
     DeferredFailures failures = new DeferredFailures(exchange);

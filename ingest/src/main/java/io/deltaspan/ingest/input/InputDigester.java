@@ -64,7 +64,9 @@ public final class InputDigester {
   /** Returns the listed files of {@code selected}, the request for one table. */
   List<SourceFile> selectFiles(LoadRequest selected) {
     return files.stream()
-        .filter(file -> selected.files().stream().limit(1).anyMatch(own -> own.change() == file.change()))
+        .filter(
+            file ->
+                selected.files().stream().limit(1).anyMatch(own -> own.change() == file.change()))
         .toList();
   }
 

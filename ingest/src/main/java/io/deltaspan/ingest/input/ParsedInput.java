@@ -342,7 +342,10 @@ final class ParsedInput implements ParsedTable {
         - rowOffsets[plan.getFirstChunkIndex(startIndex)];
   }
 
-  /** Returns the prefix sums of all chunks' row counts, followed by their line counts and by the number of chunks that need a decimal comma. */
+  /**
+   * Returns the prefix sums of all chunks' row counts, followed by their line counts and by the
+   * number of chunks that need a decimal comma.
+   */
   private long[] sumPrefixes() {
     int chunkCount = plan.getChunks().size();
     long[] counts = new long[2 * chunkCount + 1];

@@ -82,7 +82,8 @@ public final class TableReader {
     InputScanner.requireFinalNewlines(worker.getExchange(), selected, context);
     ImportListing listing = new ImportListing(worker.getExchange(), selected, context);
     InputDigester digester = context.digester();
-    List<SourceFile> sources = digester == null ? listing.listFiles() : digester.selectFiles(selected);
+    List<SourceFile> sources =
+        digester == null ? listing.listFiles() : digester.selectFiles(selected);
     List<FileContent> files = sources.stream().map(file -> file.openContent(context)).toList();
     List<InputDigester.RangeListener> listeners =
         digester == null ? List.of() : sources.stream().map(digester::createListener).toList();

@@ -445,8 +445,7 @@ record StoredSnapshot(
     }
   }
 
-  static LoadRequest createRequest(
-      List<LoadRequest.InputFile> files, Map<String, Object> options) {
+  static LoadRequest createRequest(List<LoadRequest.InputFile> files, Map<String, Object> options) {
     LoadRequest request = LoadRequest.create("name").withField("files", files);
     for (Map.Entry<String, Object> option : options.entrySet()) {
       request = request.withField(option.getKey(), option.getValue());
