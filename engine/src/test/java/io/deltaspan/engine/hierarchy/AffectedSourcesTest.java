@@ -6,10 +6,19 @@ import io.deltaspan.engine.hierarchy.PrunedShapesTest.Variant;
 import io.deltaspan.engine.hierarchy.WhatIfScenario.Caches;
 import io.deltaspan.engine.hierarchy.WhatIfScenario.Run;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.index.CellGroups;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch with a reference searches the top graph only for the sources that a change affects. */
 @Tag("slow")
@@ -64,6 +73,65 @@ class AffectedSourcesTest {
       caches.removeEntries(scenario.random, 3);
     }
     assertThat(filteredCount).isGreaterThanOrEqualTo(2);
+  }
+
+  /** The changed group has sources of its own, but the changed cell has none. */
+  @Test
+  void searchesNoSourceAfterAParallelEdgeIsAdded() {
+    WhatIfScenario scenario = new WhatIfScenario(Variant.ONE_WAY);
+    ChangingGraph graph = scenario.changing;
+    Run reference = runBatch(scenario, scenario.base, new Caches(), null);
+    int cellCount = scenario.base.snapshot().layout().countCells();
+    CellGroups groups =
+        IndexSummary.load(scenario.base.index(), cellCount).levels.getFirst().groups();
+    List<Integer> sourceCells =
+        Arrays.stream(scenario.sourceIds).mapToObj(graph::findCell).toList();
+    int cell =
+        IntStream.range(0, cellCount)
+            .filter(each -> !sourceCells.contains(each))
+            .filter(
+                each ->
+                    sourceCells.stream()
+                        .anyMatch(other -> groups.findGroup(other) == groups.findGroup(each)))
+            .findFirst()
+            .orElseThrow();
+    EdgeBatch edges = graph.getEdges();
+    int row =
+        Arrays.stream(graph.listRows(cell))
+            .filter(each -> graph.findCell(edges.targets()[each]) == cell)
+            .findFirst()
+            .orElseThrow();
+    graph.addRow(edges.sources()[row], edges.targets()[row], row, 1_000_000);
+    IndexedJobs jobs = scenario.deriveIndex(graph, scenario.base, 2);
+
+    Run run = runBatch(scenario, jobs, new Caches(), reference);
+
+    assertThat(run.scannedArcCount()).isZero();
+    jobs.verifyStoredBatch(scenario.sourceIds, run.cellParts(), run.output());
+  }
+
+  /** Blocks of 16 sources are searched as lanes. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 16})
+  void equalsDijkstraIfFasterEdgesAffectMostSources(int topWidth) {
+    WhatIfScenario scenario = new WhatIfScenario(Variant.UNDIRECTED);
+    Caches caches = new Caches();
+    Run reference = runBatch(scenario, scenario.base, caches, null);
+    ChangingGraph graph = scenario.changing;
+    EdgeBatch edges = graph.getEdges();
+    int lightestRow =
+        LongArrayList.wrap(edges.weights())
+            .indexOf(LongStream.of(edges.weights()).min().orElseThrow());
+    Arrays.stream(graph.listRows(3))
+        .filter(row -> graph.findCell(edges.targets()[row]) == 3)
+        .forEach(row -> graph.copyWeights(lightestRow, row));
+    IndexedJobs jobs = scenario.deriveIndex(graph, scenario.base, 2);
+    IndexedBatchPlan plan = scenario.planBatch(jobs, 100, STORED_LEVEL).withPackedCells(true);
+    plan.blockWidths()[jobs.countLevels()] = topWidth;
+
+    Run run = scenario.runBatch(jobs, caches, NODE_COUNT, plan, reference);
+
+    jobs.verifyStoredBatch(scenario.sourceIds, run.cellParts(), run.output());
   }
 
   /** Closes, reweights or adds three rows of a random cell. */

@@ -1,11 +1,13 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import static io.deltaspan.engine.hierarchy.query.DistanceRows.BLOCK_WIDTH;
+import static io.deltaspan.engine.hierarchy.query.LevelDataflow.CELL_LEVEL;
 
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.PartSize;
 import io.deltaspan.engine.hierarchy.TopGroups.Member;
 import io.deltaspan.engine.hierarchy.build.BuiltPart;
+import io.deltaspan.engine.hierarchy.query.JoinedCores.Exit;
 import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
@@ -15,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -55,6 +58,7 @@ final class AffectedSources {
   private final IndexedBatchPlan plan;
   private final LevelDataflow dataflow;
   private final ReferenceRows reference;
+  private final ReferenceExits exits;
   private final List<Member> changedMembers;
   private final long changedArcCount;
   private final long changedVertexCount;
@@ -77,6 +81,7 @@ final class AffectedSources {
     this.dataflow = dataflow;
     this.reference = reference;
     layout = snapshot.weightFormat().toDistanceLayout();
+    exits = new ReferenceExits(node, layout, dataflow, reference);
     changedMembers = listChangedMembers(summary, reference);
     List<PartSize> sizes = changedMembers.stream().map(member -> getSize(summary, member)).toList();
     changedArcCount = sizes.stream().mapToLong(PartSize::arcCount).sum();
@@ -113,7 +118,11 @@ final class AffectedSources {
 
   /** Returns the rows of a shared member for a source that is not affected. */
   BlockRows createUnchangedRows() {
-    return new BlockRows(reference.getId(), null, new int[0], new byte[0]);
+    return reference.createUnchangedRows();
+  }
+
+  ReferenceExits getExits() {
+    return exits;
   }
 
   /** Computes the block that begins with the source {@code from} on this node, once. */
@@ -129,13 +138,10 @@ final class AffectedSources {
             changedMembers.stream()
                 .map(member -> reference.fetchRows(member.level(), member.group(), from, to))
                 .toList());
-    return CompletableFuture.allOf(loaded, earlierRows)
-        .thenCompose(
-            _ ->
-                FutureCache.collectResults(
-                    IntStream.range(from, to)
-                        .mapToObj(source -> repairSource(loaded.join(), earlierRows.join(), source))
-                        .toList()))
+    return FutureCache.collectResults(
+            IntStream.range(from, to)
+                .mapToObj(source -> checkSource(loaded, earlierRows, source))
+                .toList())
         .thenApply(Block::new);
   }
 
@@ -164,27 +170,52 @@ final class AffectedSources {
             .toList());
   }
 
-  private CompletableFuture<Optional<List<byte[]>>> repairSource(
-      ChangedRegion changed, List<InputRows> earlierRows, int source) {
-    if (changedMembers.stream()
-        .anyMatch(member -> dataflow.findGroup(member.level(), source) == member.group())) {
+  private CompletableFuture<Optional<List<byte[]>>> checkSource(
+      CompletableFuture<ChangedRegion> loaded,
+      CompletableFuture<List<InputRows>> earlierRows,
+      int source) {
+    // The reference's source may have another address in such a cell.
+    if (!reference.isShared(CELL_LEVEL, dataflow.findGroup(CELL_LEVEL, source))) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    return submitWork(
-        "check source",
-        BYTES_PER_VERTEX_WORD * changedVertexCount,
-        () -> {
-          List<long[]> columns =
-              IntStream.range(0, earlierRows.size())
-                  .mapToObj(
-                      member ->
-                          decodeColumn(
-                              earlierRows.get(member), changed.countEarlierRows(member), source))
-                  .toList();
-          return changed
-              .repairDistances(columns)
-              .map(repaired -> repaired.stream().map(this::encodeColumn).toList());
-        });
+    CompletableFuture<Exit> earlierExit =
+        fetchExit(source, level -> exits.fetchExit(level, source));
+    CompletableFuture<Exit> currentExit =
+        fetchExit(source, _ -> dataflow.fetchStart(source).thenApply(TopSearch.Start::exit));
+    return CompletableFuture.allOf(loaded, earlierRows, earlierExit, currentExit)
+        .thenCompose(
+            _ ->
+                submitWork(
+                    "check source",
+                    BYTES_PER_VERTEX_WORD * changedVertexCount,
+                    () ->
+                        loaded
+                            .join()
+                            .repairDistances(
+                                decodeColumns(loaded.join(), earlierRows.join(), source),
+                                earlierExit.join(),
+                                currentExit.join())
+                            .map(repaired -> repaired.stream().map(this::encodeColumn).toList())));
+  }
+
+  /** {@code fetcher} is called with the level of the changed member that has the source, if any. */
+  private CompletableFuture<Exit> fetchExit(
+      int source, IntFunction<CompletableFuture<long[]>> fetcher) {
+    for (Member member : changedMembers) {
+      if (dataflow.findGroup(member.level(), source) == member.group()) {
+        return fetcher
+            .apply(member.level())
+            .thenApply(distances -> new Exit(findChangedMember(member), distances));
+      }
+    }
+    return CompletableFuture.completedFuture(Exit.NONE);
+  }
+
+  private List<long[]> decodeColumns(ChangedRegion changed, List<InputRows> blocks, int source) {
+    return IntStream.range(0, blocks.size())
+        .mapToObj(
+            member -> decodeColumn(blocks.get(member), changed.countEarlierRows(member), source))
+        .toList();
   }
 
   private long[] decodeColumn(InputRows block, int rowCount, int source) {

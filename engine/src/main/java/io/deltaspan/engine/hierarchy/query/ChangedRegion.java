@@ -1,6 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.hierarchy.build.BuiltPart;
+import io.deltaspan.engine.hierarchy.query.JoinedCores.Exit;
 import io.deltaspan.format.DistanceLayout;
 import java.util.BitSet;
 import java.util.List;
@@ -8,15 +9,15 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * The groups that differ between two indexes. For a source outside them, it decides from their
- * earlier distances alone whether all distances in the other groups stay equal
+ * The groups that differ between two indexes. It decides from a source's earlier distances in these
+ * groups alone whether all of its distances in the other groups stay equal
  * (journal/affected-sources.md).
  *
  * <p>They do if the terminals of the {@link JoinedCores} keep theirs. No distance has decreased if
  * no path through the new cores is shorter than a terminal's distance. None has increased if every
- * terminal whose distance came through the earlier cores from a strictly closer terminal still gets
- * it that way, and all paths of length 0 between terminals remain: by induction on the distance,
- * every section of an earlier shortest path in these groups then has a replacement.
+ * terminal whose distance came through the earlier cores, from the source's exit or a strictly
+ * closer terminal, still gets it that way, and all paths of length 0 between terminals remain: by
+ * induction on the distance, every section of an earlier shortest path then has a replacement.
  */
 final class ChangedRegion {
   private final JoinedCores earlier;
@@ -44,14 +45,16 @@ final class ChangedRegion {
    * Returns one source's new distances in each group, unless its distances outside the groups may
    * have changed.
    */
-  Optional<List<long[]>> repairDistances(List<long[]> earlierDistances) {
+  Optional<List<long[]>> repairDistances(
+      List<long[]> earlierDistances, Exit earlierExit, Exit currentExit) {
     if (!hasEqualInterface) {
       return Optional.empty();
     }
     long[] terminalDistances = earlier.gatherTerminals(earlierDistances);
     JoinedCores.Search after = current.new Search();
     JoinedCores.Search before = earlier.new Search();
-    if (!after.confirmDistances(terminalDistances) || !before.confirmDistances(terminalDistances)) {
+    if (!after.confirmDistances(terminalDistances, currentExit)
+        || !before.confirmDistances(terminalDistances, earlierExit)) {
       return Optional.empty();
     }
     BitSet lost = before.listDerivedTerminals();

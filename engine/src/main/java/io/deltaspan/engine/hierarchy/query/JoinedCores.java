@@ -29,6 +29,11 @@ final class JoinedCores {
   /** An arc from a terminal to another group; both ends are addresses. */
   private record CutArc(long tail, long head, LongArrayList weight) {}
 
+  /** A source's distances to the rows of its {@code group}; empty if it is in none of them. */
+  record Exit(int group, long[] distances) {
+    static final Exit NONE = new Exit(0, new long[0]);
+  }
+
   private static final int OUTSIDE = -1;
 
   private final DistanceLayout layout;
@@ -228,7 +233,7 @@ final class JoinedCores {
     return distances;
   }
 
-  /** A search from all terminals at once, each of which starts at a given distance. */
+  /** A search from a source's exit and from all terminals, whose distances are given. */
   final class Search {
     private final long[] distances = layout.createDistances(graph.layout.getLocalCount());
     private final long[] priorities = new long[graph.layout.getLocalCount()];
@@ -236,12 +241,18 @@ final class JoinedCores {
         new LongHeapIndirectPriorityQueue(priorities);
     private final long[] sum = new long[layout.getWordCount()];
 
-    /** The vertices whose distances are the lengths of paths from strictly closer terminals. */
+    /** The vertices that get their distances from the exit or from a strictly closer terminal. */
     private final BitSet derived = new BitSet();
 
     /** Returns false, and stops, if a path is shorter than a terminal's distance. */
-    boolean confirmDistances(long[] terminalDistances) {
+    boolean confirmDistances(long[] terminalDistances, Exit exit) {
       System.arraycopy(terminalDistances, 0, distances, 0, terminalDistances.length);
+      for (int row = 0; row * sum.length < exit.distances().length; row++) {
+        layout.copyDistance(exit.distances(), row, sum, 0);
+        if (sum[0] != UNREACHABLE && !offerSum(vertexIndexes.get(exit.group())[row], true)) {
+          return false;
+        }
+      }
       for (int terminal = 0; terminal < terminalKeys.length; terminal++) {
         if (distances[terminal * sum.length] != UNREACHABLE && !scanArcs(terminal)) {
           return false;
@@ -274,6 +285,11 @@ final class JoinedCores {
     private boolean relaxArc(int tail, int arc, int head) {
       graph.copyWeight(arc, sum);
       layout.addDistances(distances, tail, sum, 0, sum, 0);
+      return offerSum(head, layout.compareDistances(distances, tail, sum, 0) < 0);
+    }
+
+    /** Relaxes {@code head} with {@link #sum}; returns false if that would lower a terminal. */
+    private boolean offerSum(int head, boolean isDerived) {
       int order = layout.compareDistances(sum, 0, distances, head);
       if (order < 0) {
         if (head < terminalKeys.length) {
@@ -288,13 +304,13 @@ final class JoinedCores {
           queue.enqueue(head);
         }
       }
-      if (order <= 0 && layout.compareDistances(distances, tail, sum, 0) < 0) {
+      if (order <= 0 && isDerived) {
         derived.set(head);
       }
       return true;
     }
 
-    /** Returns the terminals whose distances are the lengths of paths from strictly closer ones. */
+    /** Returns the terminals that get their distances from the exit or a strictly closer one. */
     BitSet listDerivedTerminals() {
       return derived.get(0, terminalKeys.length);
     }

@@ -35,6 +35,9 @@ final class TopBlocks {
   /** The same for any member and an affected source, whose rank in its block is the group. */
   private static final int SEARCHED_LEVEL = -6;
 
+  /** With more affected sources in a block, searching all of its sources as lanes is faster. */
+  private static final int MAX_SEPARATE_COUNT = 24;
+
   private final StageNode node;
   private final SnapshotLayout snapshot;
   private final PartSource indexParts;
@@ -48,9 +51,10 @@ final class TopBlocks {
   private final int blockWidth;
   private final int blockCount;
   private final LongAdder scannedArcCount = new LongAdder();
-  private final FutureCache<Integer, TopSearch> topGraph = new FutureCache<>();
+  private final FutureCache<Boolean, TopSearch> topGraph = new FutureCache<>();
   private final FutureCache<Integer, BitSet> affectedByBlock = new FutureCache<>();
   private final FutureCache<Integer, List<byte[]>> rowsBySource = new FutureCache<>();
+  private final FutureCache<Key, byte[]> exitsByKey = new FutureCache<>();
 
   TopBlocks(
       StageNode node,
@@ -72,7 +76,7 @@ final class TopBlocks {
             : null;
     topLevel = summary.levels.size();
     int sourceCount = plan.sourceAddresses().length;
-    blockWidth = affected != null ? 1 : Math.min(plan.blockWidths()[topLevel], sourceCount);
+    blockWidth = Math.min(plan.blockWidths()[topLevel], sourceCount);
     blockCount = Math.ceilDiv(sourceCount, blockWidth);
     searchers = TopSearchers.create(node);
     cores =
@@ -81,7 +85,7 @@ final class TopBlocks {
             node.getNodeId(),
             indexParts,
             dataflow.getFetcher(),
-            _ -> searchers.listNodeIds(blockCount));
+            _ -> searchers.listNodeIds(affected != null ? sourceCount : blockCount));
   }
 
   /** Returns whether the members get their rows from {@link #fetchRows} instead of from blocks. */
@@ -89,31 +93,48 @@ final class TopBlocks {
     return affected != null;
   }
 
-  /** Returns a member's rows. Those that equal the reference's are only named. */
+  /**
+   * Returns a member's rows for one block of its level. Those that equal the reference's are only
+   * named.
+   */
   CompletableFuture<InputRows> fetchRows(int member, int from, int to) {
-    return FutureCache.collectResults(
-            IntStream.range(from, to).mapToObj(source -> fetchRows(member, source)).toList())
-        .thenApply(rows -> new InputRows(rows, 1, to - from));
-  }
-
-  private CompletableFuture<BlockRows> fetchRows(int member, int source) {
-    int lane = source % BLOCK_WIDTH;
     return affectedByBlock
         .getFuture(
-            source - lane,
-            from -> fetchValue(new Key(AFFECTED_LEVEL, 0, from, 0)).thenApply(BitSet::valueOf))
+            from - from % BLOCK_WIDTH,
+            first -> fetchValue(new Key(AFFECTED_LEVEL, 0, first, 0)).thenApply(BitSet::valueOf))
         .thenCompose(
             lanes -> {
-              int changedMember = getAffected().findChangedMember(summary.top.members.get(member));
-              if (!lanes.get(lane) && changedMember < 0) {
-                return CompletableFuture.completedFuture(getAffected().createUnchangedRows());
-              }
-              Key key =
-                  lanes.get(lane)
-                      ? new Key(SEARCHED_LEVEL, lanes.get(0, lane).cardinality(), source, member)
-                      : new Key(REPAIRED_LEVEL, 0, source, changedMember);
-              return fetchValue(key).thenApply(rows -> BlockRows.createComplete(NO_BASELINE, rows));
+              boolean usesBlocks = usesLanes() && lanes.cardinality() > MAX_SEPARATE_COUNT;
+              int width = usesBlocks ? plan.blockWidths()[topLevel] : 1;
+              return FutureCache.collectResults(
+                      IntStream.iterate(from, source -> source < to, source -> source + width)
+                          .mapToObj(
+                              source ->
+                                  usesBlocks
+                                      ? fetchValue(new Key(topLevel, 0, source, member))
+                                          .thenApply(BlockRows::decode)
+                                      : fetchSourceRows(member, source, lanes))
+                          .toList())
+                  .thenApply(rows -> new InputRows(rows, width, to - from));
             });
+  }
+
+  private boolean usesLanes() {
+    return blockWidth > TopSearch.MAX_SCALAR_WIDTH;
+  }
+
+  private CompletableFuture<BlockRows> fetchSourceRows(
+      int member, int source, BitSet affectedLanes) {
+    int lane = source % BLOCK_WIDTH;
+    int changedMember = getAffected().findChangedMember(summary.top.members.get(member));
+    if (!affectedLanes.get(lane) && changedMember < 0) {
+      return CompletableFuture.completedFuture(getAffected().createUnchangedRows());
+    }
+    Key key =
+        affectedLanes.get(lane)
+            ? new Key(SEARCHED_LEVEL, affectedLanes.get(0, lane).cardinality(), source, member)
+            : new Key(REPAIRED_LEVEL, 0, source, changedMember);
+    return fetchValue(key).thenApply(rows -> BlockRows.createComplete(NO_BASELINE, rows));
   }
 
   private CompletableFuture<byte[]> fetchValue(Key key) {
@@ -129,6 +150,9 @@ final class TopBlocks {
     if (key.level() == ChunkValues.CORE_LEVEL) {
       return cores.listOwnerIds(key);
     }
+    if (key.level() == ReferenceExits.LEVEL) {
+      return getAffected().getExits().listOwnerIds(key);
+    }
     if (key.level() != topLevel) {
       int listCount = Math.ceilDiv(plan.sourceAddresses().length, BLOCK_WIDTH);
       return searchers.listRankOwnerIds(key.source() / BLOCK_WIDTH, listCount, key.group());
@@ -143,8 +167,11 @@ final class TopBlocks {
     int lane = key.source() % BLOCK_WIDTH;
     return switch (key.level()) {
       case AFFECTED_LEVEL -> {
-        // This node will search the block's first affected sources.
-        var _ = getSearch();
+        // This node searches the block's first affected sources. A cluster that needs lanes has too
+        // few workers to load the graph in vain.
+        if (!usesLanes()) {
+          var _ = getSearch(false);
+        }
         yield getAffected()
             .getBlock(key.source())
             .thenApply(block -> block.listAffected().toByteArray());
@@ -155,8 +182,11 @@ final class TopBlocks {
               .thenApply(block -> block.rowsBySource().get(lane).orElseThrow().get(key.output()));
       case SEARCHED_LEVEL ->
           rowsBySource
-              .getFuture(key.source(), source -> searchSources(source, source + 1, rows -> rows))
+              .getFuture(
+                  key.source(), source -> searchSources(source, source + 1, false, rows -> rows))
               .thenApply(rows -> rows.get(key.output()));
+      case ReferenceExits.LEVEL ->
+          exitsByKey.getFuture(key, getAffected().getExits()::computeValue);
       default -> cores.computeValue(key);
     };
   }
@@ -166,6 +196,7 @@ final class TopBlocks {
     return searchSources(
         from,
         to,
+        usesLanes(),
         rows -> {
           block.completeSearch(rows);
           return block;
@@ -174,11 +205,11 @@ final class TopBlocks {
 
   /** Applies {@code finisher} to the encoded rows of each member, on the search's worker. */
   private <T> CompletableFuture<T> searchSources(
-      int from, int to, Function<List<byte[]>, T> finisher) {
+      int from, int to, boolean asLanes, Function<List<byte[]>, T> finisher) {
     CompletableFuture<List<TopSearch.Start>> starts =
         FutureCache.collectResults(
             IntStream.range(from, to).mapToObj(dataflow::fetchStart).toList());
-    CompletableFuture<TopSearch> search = getSearch();
+    CompletableFuture<TopSearch> search = getSearch(asLanes);
     long wordCount =
         summary.top.size.vertexCount() * snapshot.weightFormat().toDistanceLayout().getWordCount();
     return CompletableFuture.allOf(starts, search)
@@ -199,17 +230,18 @@ final class TopBlocks {
                     }));
   }
 
-  private CompletableFuture<TopSearch> getSearch() {
-    return topGraph.getFuture(0, _ -> LevelDataflow.loadPart(this::loadSearch));
+  private CompletableFuture<TopSearch> getSearch(boolean asLanes) {
+    return topGraph.getFuture(
+        asLanes, _ -> LevelDataflow.loadPart(() -> loadSearch(asLanes ? blockWidth : 1)));
   }
 
-  private TopSearch loadSearch() {
+  private TopSearch loadSearch(int width) {
     long startNanos = System.nanoTime();
     TopSearch search =
         TopSearch.load(
             new TopGraph(summary, indexParts, cores.getBroadcast()),
             snapshot.weightFormat(),
-            blockWidth);
+            width);
     node.recordPhase("load top", startNanos);
     return search;
   }
@@ -228,6 +260,7 @@ final class TopBlocks {
     topGraph.close();
     affectedByBlock.close();
     rowsBySource.close();
+    exitsByKey.close();
     if (affected != null) {
       affected.close();
     }

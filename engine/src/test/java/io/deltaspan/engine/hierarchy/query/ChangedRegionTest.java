@@ -8,6 +8,7 @@ import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.engine.hierarchy.build.BuiltPart;
+import io.deltaspan.engine.hierarchy.query.JoinedCores.Exit;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotReader;
@@ -59,6 +60,19 @@ class ChangedRegionTest {
           VertexAddress.getCellIndex(snapshot.addresses().get((long) id)));
     }
 
+    /** Nothing is contracted, so a source reaches only itself. */
+    Exit createExit(int source) {
+      long address = snapshot.addresses().get((long) source);
+      int group = CHANGED_CELLS.indexOf(VertexAddress.getCellIndex(address));
+      if (group < 0) {
+        return Exit.NONE;
+      }
+      long[] distances =
+          LAYOUT.createDistances(listChangedCells().get(group).core().layout().getFirstGhost());
+      distances[VertexAddress.getLocalIndex(address)] = 0;
+      return new Exit(group, distances);
+    }
+
     /** Returns the distances of each changed cell's vertices and mirrors. */
     List<long[]> selectRows(long[] distances) {
       return listChangedCells().stream()
@@ -87,7 +101,7 @@ class ChangedRegionTest {
   @ParameterizedTest
   @CsvSource({"true, 2", "false, 3", "true, 4", "true, 1000000", "false, 1000000"})
   void repairsOnlySourcesWhoseOtherDistancesStayEqual(boolean directed, int weightBound) {
-    for (int seed = 0; seed < 1000; seed++) {
+    for (int seed = 0; seed < 300; seed++) {
       verifyChange(directed, weightBound, new SplittableRandom(seed));
     }
     assertThat(repairedCount).isGreaterThan(30);
@@ -139,12 +153,11 @@ class ChangedRegionTest {
             LAYOUT,
             earlier.graph().directed());
     for (int source = 0; source < VERTEX_COUNT; source++) {
-      if (earlier.isInChangedCell(source)) {
-        continue;
-      }
       long[] before = new SequentialDijkstra(earlier.graph()).computeDistances(source);
       long[] after = new SequentialDijkstra(current.graph()).computeDistances(source);
-      Optional<List<long[]>> repaired = region.repairDistances(earlier.selectRows(before));
+      Optional<List<long[]>> repaired =
+          region.repairDistances(
+              earlier.selectRows(before), earlier.createExit(source), current.createExit(source));
       if (repaired.isPresent()) {
         assertThat(repaired.get()).containsExactlyElementsOf(current.selectRows(after));
         assertThat(IntStream.range(0, VERTEX_COUNT).filter(id -> before[id] != after[id]))
