@@ -38,6 +38,14 @@ public interface StageNode {
   int[] listReplicaNodeIds(int snapshotPart);
 
   /**
+   * Like {@link #listReplicaNodeIds}, for work that takes less time than filling another node's
+   * cache for it. The first node rarely changes between stages, so it may be a slow one.
+   */
+  default int[] listStableReplicaNodeIds(int snapshotPart) {
+    return listReplicaNodeIds(snapshotPart);
+  }
+
+  /**
    * Like {@link #listReplicaNodeIds}, with the first replica node of {@code standbyPart} in the
    * second position.
    */

@@ -20,6 +20,9 @@ final class StageLayout {
   /** With at most this many tasks per worker, a stage ends before a slow node's could move. */
   private static final int MAX_SHORT_STAGE_TASK_COUNT = 4;
 
+  /** A faster node finishes its own parts sooner than a replica that has them beside its own. */
+  private static final double MIN_STABLE_SPEED = 0.5;
+
   private final StageAssignment assignment;
   private final PlacementTable table;
   private final Int2IntMap indexesById = new Int2IntOpenHashMap();
@@ -76,6 +79,18 @@ final class StageLayout {
                 assignment.selectReplicaNodes(partIndex, 0).stream()
                     .mapToInt(StorageNode::id)
                     .toArray());
+  }
+
+  /** Keeps the first replica node unless it is very slow. The others then share its parts. */
+  int[] listStableReplicaNodeIds(int partIndex) {
+    int[] ids = listReplicaNodeIds(partIndex);
+    if (getParticipant(ids[0]).getSpeed() >= MIN_STABLE_SPEED) {
+      return ids;
+    }
+    int otherCount = ids.length - 1;
+    return IntStream.range(0, ids.length)
+        .map(index -> index == otherCount ? ids[0] : ids[1 + (partIndex + index) % otherCount])
+        .toArray();
   }
 
   /** Returns a copy of {@code nodeIds} in which the slow nodes are last. */

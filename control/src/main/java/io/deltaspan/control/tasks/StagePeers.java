@@ -112,6 +112,11 @@ final class StagePeers implements StageNode {
   }
 
   @Override
+  public int[] listStableReplicaNodeIds(int snapshotPart) {
+    return layout.listStableReplicaNodeIds(snapshotPart);
+  }
+
+  @Override
   public int[] listReplicaAndStandbyNodeIds(int snapshotPart, int standbyPart) {
     return layout.sortSlowLast(
         StageNode.insertStandby(

@@ -19,16 +19,16 @@ class StageLayoutTest {
   private static final int NODE_COUNT = 6;
   private static final int PART_COUNT = 1100;
 
-  private final StageLayout layout = createLayout();
+  private final StageLayout layout = createLayout(50);
 
-  private static StageLayout createLayout() {
+  private static StageLayout createLayout(int firstSpeedPercent) {
     List<NodeRecord> nodes =
         IntStream.rangeClosed(1, NODE_COUNT)
             .mapToObj(
                 id ->
                     TestMembers.createWithMemory(id, 1000, 4)
                         .entry()
-                        .toRecord(true, id == 1 ? 50 : 100))
+                        .toRecord(true, id == 1 ? firstSpeedPercent : 100))
             .toList();
     PlacementTable table =
         PlacementTable.createEmpty(1)
@@ -53,6 +53,14 @@ class StageLayoutTest {
     assertThat(layout.sortSlowLast(layout.listReplicaNodeIds(0))).containsExactly(2, 3, 1);
     assertThat(layout.sortSlowLast(layout.listReplicaNodeIds(5))).containsExactly(6, 2, 1);
     assertThat(layout.sortSlowLast(layout.listReplicaNodeIds(3))).containsExactly(4, 5, 6);
+  }
+
+  @Test
+  void keepsStableOwnerUnlessItHasLessThanHalfSpeed() {
+    assertThat(layout.listStableReplicaNodeIds(0)).containsExactly(1, 2, 3);
+    StageLayout slower = createLayout(25);
+    assertThat(slower.listStableReplicaNodeIds(0)).containsExactly(2, 3, 1);
+    assertThat(slower.listStableReplicaNodeIds(5)).containsExactly(6, 1, 2);
   }
 
   @Test

@@ -380,7 +380,10 @@ final class LevelDataflow implements ValueFetcher.Values {
     }
     int homeCell = findHomeCell(key.level(), key.group(), key.source());
     if (key.level() <= 0) {
-      return node.listReplicaNodeIds(homeCell);
+      // A what-if sweeps a cell five times as fast as another node would load its program.
+      return reference != null && key.output() != Key.EXIT
+          ? node.listStableReplicaNodeIds(homeCell)
+          : node.listReplicaNodeIds(homeCell);
     }
     // The owner of the next block has the group's program, and the same peers.
     int nextSource = (key.source() / getWidth(key) + 1) * getWidth(key);

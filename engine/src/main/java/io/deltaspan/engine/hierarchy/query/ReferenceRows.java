@@ -45,6 +45,7 @@ final class ReferenceRows {
   private final StoredLevels levels;
   private final BatchMemos memos;
   private final FutureCache<Key, List<RowBaseline>> sweeps = new FutureCache<>();
+  private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
   private final FutureCache<RowsKey, byte[]> storedRows = new FutureCache<>();
 
   ReferenceRows(
@@ -97,7 +98,12 @@ final class ReferenceRows {
   }
 
   CompletableFuture<GroupIndex> loadGroup(int level, int group) {
-    return LevelDataflow.loadPart(() -> openGroup(level, group).loadIndex());
+    int part = memos.findPart(level, group);
+    CompletableFuture<GroupIndex> loading =
+        groups.getFuture(part, _ -> LevelDataflow.loadPart(openGroup(level, group)::loadIndex));
+    // Only the node's cache and the waiting work retain a loaded group.
+    var _ = loading.thenRun(() -> groups.removeFuture(part));
+    return loading;
   }
 
   /**
@@ -279,16 +285,17 @@ final class ReferenceRows {
               .toList());
     }
     SeedsKey seedsKey = new SeedsKey(key.level(), key.group(), key.source(), findEnd(key));
-    return LevelDataflow.loadPart(
-        () -> {
-          byte[] part =
-              reference
-                  .batchParts()
-                  .getDerived(seedsKey, () -> readSeeds(key), bytes -> bytes.length);
-          return IntStream.range(0, width)
-              .mapToObj(lane -> new ColumnReference(part, lane))
-              .toList();
-        });
+    return CompletableFuture.supplyAsync(
+            () ->
+                reference
+                    .batchParts()
+                    .getDerived(seedsKey, () -> readSeeds(key), part -> part.length),
+            Thread::startVirtualThread)
+        .thenApply(
+            part ->
+                IntStream.range(0, width)
+                    .mapToObj(lane -> new ColumnReference(part, lane))
+                    .toList());
   }
 
   private byte[] readSeeds(Key key) {
@@ -360,7 +367,8 @@ final class ReferenceRows {
 
   /** Reads the columns of at most {@link DistanceRows#BLOCK_WIDTH} sources as a part. */
   private CompletableFuture<byte[]> readColumns(int level, int group, int from, int to) {
-    return LevelDataflow.loadPart(() -> readColumns(openGroup(level, group), from, to));
+    return CompletableFuture.supplyAsync(
+        () -> readColumns(openGroup(level, group), from, to), Thread::startVirtualThread);
   }
 
   private byte[] readColumns(StoredGroup group, int from, int to) {
@@ -402,6 +410,7 @@ final class ReferenceRows {
 
   void close() {
     sweeps.close();
+    groups.close();
     storedRows.close();
   }
 }
