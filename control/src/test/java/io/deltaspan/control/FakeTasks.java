@@ -31,6 +31,10 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
       return fetchInputs(task);
     }
 
+    default CompletableFuture<?> fetchInputs(StageAssignment assignment, int nodeIndex, int task) {
+      return fetchInputs(assignment, task);
+    }
+
     /** Runs while the node creates the stage's tasks. It may block. */
     default void interceptStart(int nodeIndex) {}
 
@@ -73,7 +77,7 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
 
       @Override
       public CompletableFuture<?> prepareTask(int taskIndex) {
-        return hook.get().fetchInputs(assignment, taskIndex);
+        return hook.get().fetchInputs(assignment, ControlCluster.getIndex(address), taskIndex);
       }
 
       @Override

@@ -259,6 +259,38 @@ class TaskStageTest {
     assertCompleteInOneStage(job, Set.of());
   }
 
+  /** Each node gets the inputs of only its first task, so none has a free thread. */
+  @Test
+  void movesALongTaskFromASlowNodeToABusyOne() {
+    int slow = selectFollower();
+    CompletableFuture<Boolean> inputs = new CompletableFuture<>();
+    Set<Integer> startedNodes = ConcurrentHashMap.newKeySet();
+    Set<Integer> tasksOfSlowNode = ConcurrentHashMap.newKeySet();
+    Set<Integer> tasksOfOtherNodes = ConcurrentHashMap.newKeySet();
+    cluster.setTaskHook(
+        new FakeTasks.Hook() {
+          @Override
+          public void interceptTask(
+              StageAssignment assignment, int node, int task, TaskContext context) {
+            long endNanos = System.nanoTime() + Duration.ofMillis(300).toNanos();
+            awaitCondition(
+                context, () -> inputs.isDone() || (node != slow && System.nanoTime() > endNanos));
+          }
+
+          @Override
+          public CompletableFuture<?> fetchInputs(StageAssignment assignment, int node, int task) {
+            (node == slow ? tasksOfSlowNode : tasksOfOtherNodes).add(task);
+            return startedNodes.add(node) ? CompletableFuture.completedFuture(true) : inputs;
+          }
+        });
+    JobRecord job = submitJob();
+    waitUntil(
+        "a task of the slow node has moved",
+        () -> !Collections.disjoint(tasksOfSlowNode, tasksOfOtherNodes));
+    inputs.complete(true);
+    assertCompleteInOneStage(job, Set.of());
+  }
+
   @Test
   void passesATaskThatAwaitsItsInputsAmongIdleNodesOnlyRarely() throws InterruptedException {
     CompletableFuture<Boolean> inputs = new CompletableFuture<>();

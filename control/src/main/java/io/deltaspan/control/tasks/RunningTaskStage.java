@@ -163,15 +163,15 @@ final class RunningTaskStage {
     return rewriteCount > 0 || stealer.hasUnfinishedTask() ? Activity.BUSY : Activity.IDLE;
   }
 
-  CompletableFuture<int[]> answerQuery(TaskStealer.Query query) {
+  CompletableFuture<TaskStealer.Answer> answerQuery(TaskStealer.Query query) {
     return CompletableFuture.supplyAsync(
         () -> {
           if (failure != null) {
             throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.getMessage());
           }
-          int[] runnerIds = stealer.answerQuery(query);
+          TaskStealer.Answer answer = stealer.answerQuery(query);
           handleEvent(() -> {});
-          return runnerIds;
+          return answer;
         },
         eventThread);
   }

@@ -207,10 +207,7 @@ public final class TaskHost {
       return CompletableFuture.completedFuture(TaskStealer.Answer.ABSENT);
     }
     return generation.stage().isDone()
-        ? generation
-            .stage()
-            .thenCompose(stage -> stage.answerQuery(query))
-            .thenApply(runnerIds -> new TaskStealer.Answer(TaskStealer.State.RUNNING, runnerIds))
+        ? generation.stage().thenCompose(stage -> stage.answerQuery(query))
         : CompletableFuture.completedFuture(TaskStealer.Answer.STARTING);
   }
 

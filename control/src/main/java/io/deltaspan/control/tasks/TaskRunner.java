@@ -42,6 +42,12 @@ final class TaskRunner {
   /** A task that moves also fetches its inputs, so it takes this many times its computation. */
   private static final int MOVE_FACTOR = 2;
 
+  /** Shorter tasks move only to a free thread: they end soon, and depend more on caches. */
+  private static final long MIN_EARLY_MOVE_TASK_NANOS = 250_000_000;
+
+  /** A smaller difference between two backlogs may be an error of their estimates. */
+  private static final long MIN_EARLY_MOVE_LEAD_NANOS = 1_000_000_000;
+
   private final TaskSet taskSet;
   private final List<TaskSet.Task> tasks;
   private final StagePeers node;
@@ -175,7 +181,9 @@ final class TaskRunner {
             taskIndex -> {
               double nanos = offer.computeNanosPerCost() * tasks.get(taskIndex).cost();
               return offer.isOverdue()
-                  || (nanos == 0 ? hasSurplus : MOVE_FACTOR * nanos < backlogNanos);
+                  || (nanos == 0
+                      ? hasSurplus
+                      : offer.backlogNanos() + MOVE_FACTOR * nanos < backlogNanos);
             });
     for (Integer taskIndex : queue.reversed()) {
       if (isMovable.test(taskIndex)) {
@@ -214,8 +222,17 @@ final class TaskRunner {
     return null;
   }
 
+  /** Returns whether this node is busy, and yet should take a task from a peer's backlog. */
+  boolean isFarAheadOf(long peerBacklogNanos) {
+    long taskNanos = computedNanos / Math.max(1, computedCount);
+    return taskNanos >= MIN_EARLY_MOVE_TASK_NANOS
+        && !hasFreeThread()
+        && peerBacklogNanos - estimateBacklogNanos()
+            > Math.max(MIN_EARLY_MOVE_LEAD_NANOS, MOVE_FACTOR * taskNanos);
+  }
+
   /** Returns the time per thread of the uncomputed tasks, as far as the started ones show it. */
-  private long estimateBacklogNanos() {
+  long estimateBacklogNanos() {
     long nowNanos = System.nanoTime();
     long nanos = computedNanos;
     int count = computedCount;

@@ -29,21 +29,24 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves tasks between their candidates, without the leader. A node asks the nodes that run its
- * other candidate tasks for their state and, if it has a free thread, for one task. If a node does
- * not answer in time, or takes too long to start, each of its tasks passes to the next candidate.
+ * other candidate tasks for their state and, if it has a free thread or a much shorter backlog, for
+ * one task. If a node does not answer in time, or takes too long to start, each of its tasks passes
+ * to the next candidate.
  *
  * <p>The candidates need not agree on who runs a task. If two run it, they write the same parts; if
  * none does, the leader starts another generation. Only the node's event thread calls this.
  */
 final class TaskStealer {
   /**
-   * What a node with a free thread tells the node that it wants a task from.
+   * What a node tells the node that it wants a task from.
    *
    * @param isOverdue whether it has waited for so long that it takes any task, even as a duplicate
    * @param nanosPerCost its own speed, or 0 if unknown
    * @param computeNanosPerCost the same without the time to store the parts
+   * @param backlogNanos the time after which it would start the task; 0 if it has a free thread
    */
-  record Offer(boolean isOverdue, double nanosPerCost, double computeNanosPerCost) {}
+  record Offer(
+      boolean isOverdue, double nanosPerCost, double computeNanosPerCost, long backlogNanos) {}
 
   /** Asks who runs {@code tasks}, which the caller attributes to the callee. */
   record Query(
@@ -66,10 +69,12 @@ final class TaskStealer {
   /**
    * A running callee names the node that runs each task, or {@link #FINISHED}. The caller takes its
    * own.
+   *
+   * @param backlogNanos the time per thread of the callee's uncomputed tasks
    */
-  record Answer(State state, int[] runnerIds) {
-    static final Answer ABSENT = new Answer(State.ABSENT, new int[0]);
-    static final Answer STARTING = new Answer(State.STARTING, new int[0]);
+  record Answer(State state, int[] runnerIds, long backlogNanos) {
+    static final Answer ABSENT = new Answer(State.ABSENT, new int[0], 0);
+    static final Answer STARTING = new Answer(State.STARTING, new int[0], 0);
   }
 
   static final RpcMethod<Query, Answer> QUERY =
@@ -244,15 +249,18 @@ final class TaskStealer {
       long waitNanos = scaleTimeout(nanosPerCost == 0 ? INITIAL_TIMEOUT : TIMEOUT);
       // A slow node takes only from a backlog.
       boolean isOverdue = nowNanos - freeSinceNanos > waitNanos && !layout.isSlow(selfId);
-      offer = new Offer(isOverdue, nanosPerCost, runner.getComputeNanosPerCost());
+      offer = new Offer(isOverdue, nanosPerCost, runner.getComputeNanosPerCost(), 0);
       offeredId = peerId;
       nextOfferNanosById.put(peerId, nextNanos);
     } else if (nowNanos < nextQueryNanosById.getOrDefault(peerId, 0L)) {
       return;
     }
     nextQueryNanosById.put(peerId, nextNanos);
+    sendQuery(peerId, taskIndexes.stream().mapToInt(Integer::intValue).toArray(), offer);
+  }
+
+  private void sendQuery(int peerId, int[] tasks, @Nullable Offer offer) {
     sentNanosById.put(peerId, nowNanos);
-    int[] tasks = taskIndexes.stream().mapToInt(Integer::intValue).toArray();
     Query query = new Query(artifactId, generation, selfId, tasks, Set.copyOf(suspectedIds), offer);
     var _ =
         endpoint
@@ -273,7 +281,8 @@ final class TaskStealer {
       return;
     }
     delays.recordAnswerDelay(peerId, nowNanos - sentNanos);
-    offeredId = offeredId == peerId ? 0 : offeredId;
+    boolean wasOffer = offeredId == peerId;
+    offeredId = wasOffer ? 0 : offeredId;
     if (answer.state() != State.RUNNING) {
       checkStart(peerId, answer.state());
       return;
@@ -296,6 +305,38 @@ final class TaskStealer {
           nextOfferNanosById.remove(peerId);
         }
       }
+    }
+    if (!wasOffer) {
+      offerIfFarAhead(peerId, tasks, answer.backlogNanos());
+    }
+  }
+
+  /**
+   * Only its few candidates can take a task. If they waited for their free threads, a slow node's
+   * backlog would reach them all at the stage's end (journal/early-stealing.md).
+   */
+  private void offerIfFarAhead(int peerId, int[] queriedTasks, long peerBacklogNanos) {
+    if (offeredId != 0 || layout.isSlow(selfId) || !runner.isFarAheadOf(peerBacklogNanos)) {
+      return;
+    }
+    int[] tasks =
+        Arrays.stream(queriedTasks)
+            .filter(
+                taskIndex -> {
+                  Candidacy candidacy = candidacies.get(taskIndex);
+                  return candidacy != null && candidacy.runnerId == peerId;
+                })
+            .toArray();
+    if (tasks.length > 0) {
+      offeredId = peerId;
+      sendQuery(
+          peerId,
+          tasks,
+          new Offer(
+              false,
+              runner.getNanosPerCost(),
+              runner.getComputeNanosPerCost(),
+              runner.estimateBacklogNanos()));
     }
   }
 
@@ -333,7 +374,7 @@ final class TaskStealer {
     }
   }
 
-  int[] answerQuery(Query query) {
+  Answer answerQuery(Query query) {
     if (!query.generation().equals(generation) || !layout.isParticipant(query.callerId())) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,
@@ -347,16 +388,18 @@ final class TaskStealer {
       }
     }
     Integer givenTask = query.offer() == null ? null : giveTask(query, query.offer());
-    return Arrays.stream(query.tasks())
-        .map(
-            taskIndex -> {
-              Candidacy candidacy = candidacies.get(taskIndex);
-              if (givenTask != null && givenTask == taskIndex) {
-                return query.callerId();
-              }
-              return candidacy == null ? FINISHED : candidacy.runnerId;
-            })
-        .toArray();
+    int[] runnerIds =
+        Arrays.stream(query.tasks())
+            .map(
+                taskIndex -> {
+                  Candidacy candidacy = candidacies.get(taskIndex);
+                  if (givenTask != null && givenTask == taskIndex) {
+                    return query.callerId();
+                  }
+                  return candidacy == null ? FINISHED : candidacy.runnerId;
+                })
+            .toArray();
+    return new Answer(State.RUNNING, runnerIds, runner.estimateBacklogNanos());
   }
 
   private @Nullable Integer giveTask(Query query, Offer offer) {
