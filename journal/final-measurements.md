@@ -105,4 +105,4 @@ The release's first run reached its timeout before `float` had ended.
 | Three depot runs on `float-24`, per cluster | 3.5, 2.6, 2.7; 3.7, 2.8, 2.8 | 4.1, **6.9**, 2.7; 3.8, **6.3**, 2.6; 4.6, **6.7**, 3.7 |
 
 The first load with its index is 1.7 times as fast by medians, and 1.3 times in the quietest pair. On `float` the third run is level with the release, and stores 8 instead of 184 MB.
-**The second run is a regression** in all three clusters. Its cause was not examined; a recompilation of the sweeps of exact sums is the first suspect.
+**The second run is a regression** in all three clusters. A recompilation of the sweeps of exact sums was the first suspect, but the cause was [the selection of entry arcs](bugs/second-run-selects-entry-arcs.md).

@@ -93,3 +93,13 @@ The base case built a hash table of labels in each merge, and a barrier runs its
 for 12 nodes. One more all-reduce now numbers the components first, so a merge is only a union-find, and an operand has no
 labels or origins. The bound rose from 4,096 to 16,384 components, which takes transport-22 on 12 workers from 29
 supersteps to 19. At 32,768 it takes 9, but a barrier's root may then hold 32 operands of 1 MB, too much for a small node.
+
+## Reduced cells as idle work
+
+Since [cells are unsorted](unsorted-forest.md), a first tree reduces every cell, and a later one finds them in the cache. The warm-up covered only its sample. On `float-22`, one node of four threads on a busy Xeon,
+the first tree took 2.0 CPU seconds and the second 0.4, and nearly all samples were in `CellReducer`. So the regression against release 0.2.0 was work, not compilation.
+
+After a load, each worker's cells are now reduced as [idle work](entry-arcs.md#idle-work). There the first tree takes 0.9 CPU seconds and 0.20 s instead of 0.53 s, in one run each.
+On eight nodes, `float-24` takes 0.35 to 0.40 s against the release's 0.39 to 0.56 s, in six alternating pairs. The work is moved, not saved: it costs about 0.3 µs per vertex in unused threads, also if no tree follows.
+
+A derived snapshot and a restarted node get no such work, since a tree follows few refreshes. Their first tree is still slower than the release's. Neither are cells that would only be sorted prepared, as they would fill the cache.

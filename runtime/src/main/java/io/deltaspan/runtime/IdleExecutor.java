@@ -42,7 +42,10 @@ public final class IdleExecutor implements AutoCloseable {
     this.spareProcessorCounter = spareProcessorCounter;
   }
 
-  /** Calls {@code step} until it returns false or throws, with {@code memoryBytes} reserved. */
+  /**
+   * Calls {@code step} until it returns false or throws, with {@code memoryBytes} reserved. Drops
+   * the work if they exceed one thread's share of the memory.
+   */
   public synchronized void submitWork(long memoryBytes, BooleanSupplier step) {
     queue.add(new Work(memoryBytes, step));
     if (threadCount < maxThreadCount) {
@@ -89,7 +92,10 @@ public final class IdleExecutor implements AutoCloseable {
         continue;
       }
       try (reservation) {
-        hasNextStep = work.step().getAsBoolean();
+        // The pool clamps a reservation that it cannot grant.
+        hasNextStep =
+            work.memoryBytes() <= memory.getLimitBytes() / maxThreadCount
+                && work.step().getAsBoolean();
       } finally {
         releaseProcessor();
       }

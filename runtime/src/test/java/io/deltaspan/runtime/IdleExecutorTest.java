@@ -69,6 +69,14 @@ class IdleExecutorTest {
   }
 
   @Test
+  void dropsWorkThatExceedsTheMemory() throws InterruptedException {
+    executor.submitWork(1001, () -> stepCount.addAndGet(10) < 0);
+    executor.submitWork(1000, this::runLastStep);
+    completions.acquire();
+    assertThat(stepCount).hasValue(1);
+  }
+
+  @Test
   void failedWorkReleasesItsProcessorAndMemory() throws InterruptedException {
     executor.submitWork(
         1000,
