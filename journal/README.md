@@ -61,10 +61,12 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Contracting one cell](index-contraction.md)
 - [Contracting a region as sets of bits](region-sets.md)
 - [What a refresh still costs](cost-of-a-refresh.md)
+- [A refresh's derivation on small machines](refresh-routing.md)
 - [Customizing a cell](customization.md)
 - [Searching the index's core](core-search.md)
 - [More levels for the index](index-levels.md)
 - [Building the index as tasks](index-stages.md)
+- [The upper levels of a refresh as one stage](group-dataflow.md)
 - [Open groups](open-groups.md)
 - [Pruning after a small change](pruning-updates.md)
 - [One JVM in a hundred boxed its vectors](vector-boxing.md)
@@ -108,6 +110,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Ids that a forgotten commit cannot share](unique-ids.md)
 - [Scheduling steps](scheduling.md)
 - [Task stages](task-stages.md)
+- [The tail of the cells' stage](early-stealing.md)
 - [Priorities, memory shares and the disk estimate](priorities-and-memory.md)
 - [Failure detection and routing around faults](failure-detection.md)
 - [Half-broken machines](half-broken-machines.md)

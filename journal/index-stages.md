@@ -42,7 +42,7 @@ The plan carries the groups' sizes, so the summary's task reads none.
 
 At full size that plans levels 1 to 3 as 32 tasks, level 4 with its stripes as 8, and the summary. On `transport-22` with 12 nodes of 8 threads on five cores, three stages became one:
 0.83, 1.08 and 0.59 s instead of 1.72, 1.53 and 1.21 s. The host's load differed; relative to the cells' stage they took 0.19, 0.26 and 0.19 instead of 0.26, 0.27 and 0.27.
-Such a cluster has no slow disks, which are what the change avoids.
+Such a cluster has no slow disks, which are what the change avoids. A full build now uses [a dataflow](group-dataflow.md) instead, if its memory allows.
 
 ## The chain of a what-if
 
