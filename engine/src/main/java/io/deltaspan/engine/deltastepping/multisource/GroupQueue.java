@@ -17,7 +17,7 @@ final class GroupQueue extends ScanQueue {
   /** Five words per group, rounded up. */
   static final int BYTES_PER_ROW = 1;
 
-  private static final int GROUPS_PER_TILE = 1 << TILE_BITS - GROUP_BITS;
+  private static final int GROUPS_PER_TILE = 1 << (TILE_BITS - GROUP_BITS);
 
   /** The words of a group: a bit per pending row, and the changed lanes of those rows. */
   private static final int PENDING_ROWS = 0;
@@ -97,7 +97,7 @@ final class GroupQueue extends ScanQueue {
       if (hubPriorities[hub] < threshold) {
         hubPriorities[hub] = UNREACHABLE;
       } else {
-        keptRows |= rows & 1L << hub;
+        keptRows |= rows & (1L << hub);
         keptPriority = Math.min(keptPriority, hubPriorities[hub]);
       }
     }

@@ -245,7 +245,7 @@ public final class MultiSourceSearch implements SourceBatchSearch {
           retainsBlocks
               ? Long.MAX_VALUE
               : MIN_WASTED_SCAN_COUNT
-                  + graph.getScansPerRowScan()
+                  + (long) graph.getScansPerRowScan()
                       * Math.max(LOCAL_LANE_COUNT, format.laneCount())
                       * graph.getArcCount();
       MultiSourceTable table =

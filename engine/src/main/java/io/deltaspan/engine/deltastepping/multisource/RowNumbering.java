@@ -187,7 +187,7 @@ final class RowNumbering {
     BorderCursor cellBorder = new BorderCursor(graph, order, rows);
     for (int size = 0, unnumbered = 0; size < order.length; size++) {
       int row = firstRow + size;
-      if ((row & regionLength - 1) == 0) {
+      if ((row & (regionLength - 1)) == 0) {
         regionBorder.moveTo(size);
       }
       if (row % TILE_LENGTH == 0) {
@@ -251,7 +251,7 @@ final class RowNumbering {
       for (int arc = graph.rowStarts[vertex]; arc < graph.rowStarts[vertex + 1]; arc++) {
         int target = graph.getTarget(arc);
         boolean isCandidate = target < count && graph.getWeight(arc) <= GroupArcs.MAX_WEIGHT;
-        arcCount += isCandidate ? (rows[vertex] ^ rows[target]) - GROUP_LENGTH >>> 31 : 0;
+        arcCount += isCandidate ? ((rows[vertex] ^ rows[target]) - GROUP_LENGTH) >>> 31 : 0;
       }
     }
     return arcCount;

@@ -42,7 +42,7 @@ final class HalfRowStore extends IntRowStore {
           position < end;
           position++) {
         int arc = arcs.arcs[position];
-        int headIndex = findIndex(firstRow + (arc & GROUP_LENGTH - 1));
+        int headIndex = findIndex(firstRow + (arc & (GROUP_LENGTH - 1)));
         pendingRows |=
             -relaxArc(values, findIndex(row), headIndex, arc >>> GROUP_BITS) >>> 63 << arc;
       }

@@ -123,7 +123,7 @@ sealed class IntRowStore extends NarrowRowStore<int[]> permits HalfRowStore {
         IntVector headroom = broadcast(SPECIES, SATURATION).sub(tail).max(0);
         for (int position = from; position < to; position++) {
           int arc = innerArcs[position];
-          int headIndex = index + (arc & GROUP_LENGTH - 1) * stride;
+          int headIndex = index + (arc & (GROUP_LENGTH - 1)) * stride;
           IntVector head = fromArray(SPECIES, lanesOfRows, headIndex);
           IntVector sum = broadcast(SPECIES, arc >>> GROUP_BITS).lanewise(MIN, headroom).add(tail);
           sum.lanewise(MIN, head).intoArray(lanesOfRows, headIndex);

@@ -133,7 +133,7 @@ public abstract sealed class RowStore permits NarrowRowStore, LongRowStore {
         int weight = arcs.arcs[arc] >>> GROUP_BITS;
         list.tails[list.size] = row;
         list.arcs[list.size] =
-            RelaxationList.packArc(firstRow + (arcs.arcs[arc] & GROUP_LENGTH - 1), weight);
+            RelaxationList.packArc(firstRow + (arcs.arcs[arc] & (GROUP_LENGTH - 1)), weight);
         list.words[list.size++] = weight;
         if (list.size == RelaxationList.CAPACITY) {
           improvedRows |= relaxInnerArcs(list, lanes);
