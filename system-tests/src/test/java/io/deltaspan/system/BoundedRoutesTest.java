@@ -147,6 +147,18 @@ class BoundedRoutesTest {
     assertThat(runWideFlows.apply(50_000).listLines()).hasSize(50_001);
   }
 
+  @Test
+  @ExpectedFailure("the exit code of the refusal")
+  void refusesFlowsThatCanNeverFitWithAnotherCodeThanBusy() {
+    Job job = runSearch(listChainEdges(200_000, Integer::toString), Stream.of(0));
+    Path demands =
+        writeRows(
+            "source,vertex,demand", Stream.of("0,1000,333.3333333333333", "0,200000,3.3e-251"));
+    CommandResult result = runFlows(job, demands);
+    result.requireFailure(result.exitCode(), "the demands and their flows need more than");
+    assertThat(result.exitCode()).as("the exit code of the refusal").isEqualTo(5);
+  }
+
   /** By the manual, these take 38 of the 51 MiB. */
   @Test
   @ExpectedFailure("the exit code of the flows")

@@ -15,6 +15,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -294,6 +297,34 @@ class ObjectStorageFaultTest {
     cluster
         .run("backup", "verify", location)
         .requireFailure(2, "lacks 1 intact", key + " cannot be read");
+  }
+
+  @Test
+  void cancelsAnExportWhoseNameAnotherClusterHasTaken() throws Exception {
+    String jobId = cluster.runJob("mst", snapshot).jobId();
+    String name = ProcessCluster.createName();
+    CountDownLatch started = new CountDownLatch(1);
+    CountDownLatch cancelled = new CountDownLatch(1);
+    server.interceptRequests(
+        request -> {
+          if (request.matchesTarget("^PUT .*/part-0")) {
+            started.countDown();
+            cancelled.await();
+          }
+          return request.forwardToServer();
+        });
+    CompletableFuture<CommandResult> export =
+        CompletableFuture.supplyAsync(() -> cluster.run("export", jobId, "--server-output", name));
+    try {
+      assertThat(started.await(1, TimeUnit.MINUTES)).isTrue();
+      byte[] manifest = "{\"fingerprint\":\"other\",\"parts\":[]}".getBytes(UTF_8);
+      store.writeFile(name + "/_manifest.json", output -> output.write(manifest));
+      cluster.run("server-export", "cancel", name).requireSuccess();
+    } finally {
+      cancelled.countDown();
+    }
+    assertThat(export.get().exitCode()).isNotZero();
+    assertThat(store.listNames(name)).containsExactly("_manifest.json");
   }
 
   @Test

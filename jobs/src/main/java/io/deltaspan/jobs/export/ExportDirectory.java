@@ -87,17 +87,24 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
       }
       key += segment + "/";
     }
-    Manifest manifest =
-        store
-            .findContent(name + "/" + MANIFEST_NAME)
-            .map(content -> Json.decode(content, Manifest.class))
-            .orElse(null);
+    Manifest manifest = readManifest().orElse(null);
     if (manifest != null
         && !(fingerprint.equals(manifest.fingerprint())
             && listParts(store).equals(manifest.parts()))) {
       throw createConflict(name);
     }
     return Optional.ofNullable(manifest);
+  }
+
+  /** Returns false also if the name is another export's. */
+  boolean hasOwnManifest() throws IOException {
+    return readManifest().filter(each -> fingerprint.equals(each.fingerprint())).isPresent();
+  }
+
+  private Optional<Manifest> readManifest() throws IOException {
+    return store
+        .findContent(name + "/" + MANIFEST_NAME)
+        .map(content -> Json.decode(content, Manifest.class));
   }
 
   /**

@@ -327,7 +327,7 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
           new Revocation(getStore()).awaitRevocation(name);
         }
         // The manifest is written before the job completes.
-        if (spec != null && spec.origin().openDirectory(getStore()).findManifest().isPresent()) {
+        if (spec != null && spec.origin().openDirectory(getStore()).hasOwnManifest()) {
           break;
         }
         return;

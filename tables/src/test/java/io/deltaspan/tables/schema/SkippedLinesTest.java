@@ -3,7 +3,9 @@ package io.deltaspan.tables.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -57,5 +59,17 @@ class SkippedLinesTest {
   void skipsOnlyTitlesAndHeaders(int skipLineCount, String first, String second)
       throws IOException {
     assertThat(countRows(skipLineCount, first, second)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"7,8,9/1,2,3/ | 7,8,9/2,3,4/", "Roads/1,2,3/ | X,7,/7,8,5/"})
+  @ExpectedFailure("the refusal of the skipped row")
+  void refusesToSkipARowThatAllPartsHaveOrThatIsUnlikeTheOthers(String first, String second) {
+    assertThat(catchThrowable(() -> countRows(1, first, second)))
+        .as("the refusal of the skipped row")
+        .isNotNull()
+        .hasMessageContaining("the line may be a row");
   }
 }
