@@ -36,7 +36,6 @@ import io.deltaspan.query.artifact.PartCache;
 import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.storage.BlobClient;
-import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
@@ -111,10 +110,10 @@ class NodeStageDriverTest {
         new IndexLevel(
             new CellGroups(new int[] {0, 2}), 3, new long[] {1000}, 100, 1000, MEMORY_BYTES / 9);
     IndexSummary.Update update = new IndexSummary.Update(1, Pruning.NONE, 0, "", List.of());
-    store.writeBlob(
-        new BlobId(INDEX_ID, LAYOUT.countCells()), IndexSummary.encode(List.of(top), update));
+    // The node has the summary from the plan alone.
+    byte[] summary = IndexSummary.encode(List.of(top), update);
     MemoryArtifact index = new MemoryArtifact();
-    index.writePart(LAYOUT.countCells(), IndexSummary.encode(List.of(top), update));
+    index.writePart(LAYOUT.countCells(), summary);
     SearchProblem problem =
         new SearchProblem(LAYOUT, 1, SearchProblem.IndexAvailability.READY, 0, null);
     IndexedBatchPlan batch =
@@ -137,7 +136,12 @@ class NodeStageDriverTest {
             List.of(1L, INDEX_ID),
             PackedJson.pack(
                 new IndexedBatchProgram.Parameters(
-                    INDEX_ID, Json.toTree(runner.batch()), 1, runner.describePlan(problem), null)),
+                    INDEX_ID,
+                    Json.toTree(runner.batch()),
+                    1,
+                    runner.describePlan(problem),
+                    null,
+                    summary)),
             runner.estimateShares().peak());
     try (NettyEndpoint endpoint =
         NettyEndpoint.start(

@@ -45,7 +45,12 @@ public final class IndexSummary {
 
   private static final PartSource.Decoder<IndexSummary> DECODER =
       new PartSource.Decoder<>(
-          IndexSummary::new, summary -> 96L * summary.levels.getFirst().groups().countGroups());
+          IndexSummary::new,
+          summary ->
+              summary.content.length + 96L * summary.levels.getFirst().groups().countGroups());
+
+  /** The encoded part, which must not be modified. */
+  public final byte[] content;
 
   /** At least one level, the lowest first. */
   public final List<IndexLevel> levels = new ArrayList<>();
@@ -60,6 +65,7 @@ public final class IndexSummary {
 
   @SuppressWarnings("EnumOrdinal")
   public IndexSummary(byte[] content) {
+    this.content = content;
     Part part =
         content[0] == 1 ? null : new Part(content, FORMAT_NAME, Set.of(UPDATE, OPEN_GROUPS));
     ByteReader input =
@@ -139,6 +145,16 @@ public final class IndexSummary {
         update != null
             ? update.stripeCount()
             : TopGraphStripes.countStripes(last.remainingBytes(), last.groups().countGroups()));
+  }
+
+  /**
+   * Caches the summary with {@code content}, so that {@link #load} reads no part. {@code
+   * indexParts} is not reversed.
+   */
+  public static void preload(PartSource indexParts, int cellCount, byte[] content) {
+    var _ =
+        indexParts.getComposed(
+            cellCount, DECODER, () -> new IndexSummary(content), DECODER.sizeInBytes());
   }
 
   public static IndexSummary load(PartSource indexParts, int cellCount) {

@@ -8,6 +8,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.LayerPlan;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StagePlan;
+import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
 import io.deltaspan.engine.plan.TaskBatchRunner;
 import io.deltaspan.engine.strategy.SearchPlan;
@@ -35,19 +36,28 @@ public final class IndexedBatchProgram implements TaskStageProgram {
    *
    * @param wave the {@link TaskBatchRunner#batch}
    * @param remainingCount includes the sources of this batch
+   * @param indexSummary the part that all nodes would otherwise read from one node as they start;
+   *     null up to release 0.3.0
    */
   public record Parameters(
       long indexArtifactId,
       JsonNode wave,
       int remainingCount,
       SearchPlan plan,
-      @JsonInclude(JsonInclude.Include.NON_NULL) SsspDetail.@Nullable Reference reference) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) SsspDetail.@Nullable Reference reference,
+      byte @Nullable [] indexSummary) {}
 
   private final Parameters parameters;
   private final TaskBatchRunner<?> runner;
 
   public IndexedBatchProgram(StageContext context, StagePlan plan) {
     parameters = plan.parameters().unpackStrictly(Parameters.class);
+    if (parameters.indexSummary() != null) {
+      IndexSummary.preload(
+          context.getReader().openArtifact(parameters.indexArtifactId()),
+          LoadDetail.decodeLayout(context.getSnapshot()).countCells(),
+          parameters.indexSummary());
+    }
     runner =
         TaskBatchRunner.decode(
             parameters.plan().method(),
@@ -79,6 +89,9 @@ public final class IndexedBatchProgram implements TaskStageProgram {
             ? List.of()
             : List.of(reference.artifactId(), reference.indexArtifactId());
     TaskStrategy.MemoryShares shares = runner.estimateShares();
+    int cellCount = runner.input().layout().countCells();
+    IndexSummary summary =
+        IndexSummary.load(context.getReader().openArtifact(batch.indexArtifactId()), cellCount);
     StagePlan plan =
         new StagePlan(
             StagePlan.Execution.TASKS,
@@ -90,12 +103,12 @@ public final class IndexedBatchProgram implements TaskStageProgram {
                     Json.toTree(runner.batch()),
                     remaining.length,
                     runner.describePlan(batch.problem()),
-                    reference)),
+                    reference,
+                    summary.content)),
             context.getJob().request().interactive() ? shares.peak() : shares.total());
     if (findPackedLevel(runner) == null) {
       return plan;
     }
-    int cellCount = runner.input().layout().countCells();
     List<LayerPlan> layers =
         new ArrayList<>(List.of(new LayerPlan(batch.indexArtifactId(), cellCount)));
     // The commit confirms that all blobs of a shared layer have all copies.
