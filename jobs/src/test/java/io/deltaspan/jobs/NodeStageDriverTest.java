@@ -35,6 +35,7 @@ import io.deltaspan.jobs.sssp.SsspJob;
 import io.deltaspan.query.artifact.PartCache;
 import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.query.result.StageOutput;
+import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobStore;
 import io.deltaspan.storage.PlacementTable;
@@ -144,8 +145,9 @@ class NodeStageDriverTest {
                     summary)),
             runner.estimateShares().peak());
     try (NettyEndpoint endpoint =
-        NettyEndpoint.start(
-            "127.0.0.1:0", "127.0.0.1:0", ClusterCredentials.generate(), false, 1, 1)) {
+            NettyEndpoint.start(
+                "127.0.0.1:0", "127.0.0.1:0", ClusterCredentials.generate(), false, 1, 1);
+        TaskExecutor executor = new TaskExecutor(1, new MemoryPool(MEMORY_BYTES, "tasks"))) {
       StageDriver driver =
           new NodeStageDriver(
               MEMORY_BYTES,
@@ -154,7 +156,7 @@ class NodeStageDriverTest {
               null,
               new PartCache(1 << 20),
               new JobTypes(List.of(new SsspJob())),
-              null);
+              executor);
 
       assertThat(plan.memoryShare()).isGreaterThan(0.3);
       assertThat(driver.estimateOwnShare(createSearch(plan), plan))
