@@ -68,6 +68,8 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Building the index as tasks](index-stages.md)
 - [The upper levels of a refresh as one stage](group-dataflow.md)
 - [Open groups](open-groups.md)
+- [Copying the top graph along trees](top-broadcast.md)
+- [Searching the top graph only for the affected sources](affected-sources.md)
 - [Pruning after a small change](pruning-updates.md)
 - [One JVM in a hundred boxed its vectors](vector-boxing.md)
 - [Rows of 256 sources](wide-rows.md)

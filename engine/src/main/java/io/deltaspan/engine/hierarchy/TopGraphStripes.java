@@ -12,8 +12,8 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
- * The stored top graph of an index without open groups. Up to 128 nodes read all of it at once, so
- * each group's share is cut into stripes, which different machines send (journal/index-levels.md).
+ * The stored top graph of an index without open groups, with each group's share cut into stripes.
+ * Only an index of a release before 0.3.0 is read this way (journal/top-broadcast.md).
  *
  * @param top the last level, after whose parts the stripes follow
  * @param stripeCount per group

@@ -88,7 +88,7 @@ final class TopBlocks {
             _ -> searchers.listNodeIds(affected != null ? sourceCount : blockCount));
   }
 
-  /** Returns whether the members get their rows from {@link #fetchRows} instead of from blocks. */
+  /** Returns whether the members get their rows from {@link #fetchRows}. */
   boolean searchesOnlyAffected() {
     return affected != null;
   }

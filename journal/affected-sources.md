@@ -1,0 +1,51 @@
+# Searching the top graph only for the affected sources
+
+**Problem.** A what-if searched its new top graph for all 500 depots. On 400 machines that took 173 core-seconds, and every group waited for the slowest of 381 nodes to load the graph. In the traced closure, one depot's distances had changed.
+
+[Open groups](open-groups.md#not-built) had rejected this work, since one affected source needs the same load and search as 500 on as many cores. That holds only while the load costs the same on 8 nodes as on 381, and while no machine is slow.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Patch the base's core of the changed top group | Not built. The [suspect shortcuts](open-groups.md#options) are up to half of it |
+| Repair each source's base distances on its searcher | Not built. Every searcher would still load the members below the open groups, and search them, since it has no distances there |
+| Run the base's dataflow inside the what-if's stage, from the outdated parts | Not built. The derived index lacks the changed group's earlier core, and a chain mixes versions |
+| Keep the earlier rows in the consumers' caches | Not built. With a tenth of the machines slow, some of 350 blocks always move, and each would cause 16 to 64 searches |
+| **Check each source at the changed members, against the stored reference run** | Chosen. The verdict depends on no cache |
+
+## The check
+
+The changed members' cores are joined, once in their earlier and once in their current version. Their *terminals* are the hubs and the vertices with an edge to another member. Both versions are searched from all terminals at once, each of which
+starts at its distance in the reference, and from the source's exit if it lies inside. `ChangedRegion` has the conditions and the argument. A source that passes has the reference's rows in every shared member, and the search has just computed those of the changed ones.
+
+Joining the members matters: a closed edge between two groups then is no change of any interface.
+
+The first idea was to search only from the terminals without a tight incoming arc. It is wrong for a new cycle of length 0, which lets two vertices support each other, and it fails for every undirected edge of weight 0.
+Hence the support must come from a strictly closer terminal, and the paths of length 0 are compared once for all sources. Without that comparison, three of the five cases of `ChangedRegionTest` give wrong distances.
+
+Ties make the check conservative, and so does a source in a changed cell, which is always searched. It is skipped if the changed members have over a quarter of the top graph's arcs, and so on every index whose top is one group.
+
+Each block of 64 sources is checked on one of the first [searchers](top-broadcast.md), which loads the top graph meanwhile and takes the block's first affected sources. Further nodes start to load only when they are needed.
+
+## Measurements
+
+`transport-22`, seed 901, six nodes of eight workers on four cores of a busy host. The build was patched to leave all upper groups open, so a changed group is about a sixteenth of the top graph instead of a fiftieth.
+There were 16 closures of 1 to 17 edges at random positions of random routes. Every summary equalled that of the run on the closed index.
+
+| Change | Searches of 500, in the median closure | Seconds of the depot run |
+|---|---|---|
+| None | 500 | Medians 0.57 and 0.82; the slowest 0.62 and 0.99 |
+| The check, with all sources inside a changed group searched | 40 | Not compared on warm nodes |
+| Those are checked too, with their earlier and current exits | 7 | |
+| A block with over 24 affected sources is searched as lanes, if the plan has lanes | | Medians **0.40 and 0.46**; the slowest 0.84 and 0.99 |
+
+The seconds are of two alternating series each, and the last row includes all three changes. The first version searched every affected source by itself, which took 2.5 times the time of the lanes when 400 were affected.
+
+Ten closures affected at most 7 sources. Two affected 400 or more; those pay for the check in vain, and start their searches 0.2 s later.
+The runs sent 26 MB instead of 12: the changed members' rows travel to the checking nodes and back, and the rows of a single source compress worse.
+
+## What stands in the way
+
+One affected source still needs a node to read the open groups' members, join the top graph and search all of it: about 0.5 and 0.3 s on the machines of two cores. Half of that could overlap the index's build, which knows the members a second earlier.
+A change that affects hundreds of sources, each in a small region, is searched in full for each of them. A repair would need all of their reference rows on the searchers, 2 MB per source.
