@@ -22,7 +22,7 @@ starts at its distance in the reference, and from the source's exit if it lies i
 Joining the members matters: a closed edge between two groups then is no change of any interface.
 
 The first idea was to search only from the terminals without a tight incoming arc. It is wrong for a new cycle of length 0, which lets two vertices support each other, and it fails for every undirected edge of weight 0.
-Hence the support must come from a strictly closer terminal, and the paths of length 0 are compared once for all sources. Without that comparison, three of the five cases of `ChangedRegionTest` give wrong distances.
+Hence the support must come from a strictly closer terminal, and the paths of length 0 are compared once for all sources. Without that comparison, three of the five cases of `ChangedRegionTest` fail.
 
 Ties make the check conservative, and so does a source in a changed cell, which is always searched. It is skipped if the changed members have over a quarter of the top graph's arcs, and so on every index whose top is one group.
 
@@ -40,7 +40,7 @@ There were 16 closures of 1 to 17 edges at random positions of random routes. Ev
 | Those are checked too, with their earlier and current exits | 7 | |
 | A block with over 24 affected sources is searched as lanes, if the plan has lanes | | Medians **0.40 and 0.46**; the slowest 0.84 and 0.99 |
 
-The seconds are of two alternating series each, and the last row includes all three changes. The first version searched every affected source by itself, which took 2.5 times the time of the lanes when 400 were affected.
+The seconds are of two alternating series each, and the last row includes all three changes. The first version searched every affected source by itself, whose tasks took 2.5 times as long as those of the lanes when 400 were affected.
 
 Ten closures affected at most 7 sources. Two affected 400 or more; those pay for the check in vain, and start their searches 0.2 s later.
 The runs sent 26 MB instead of 12: the changed members' rows travel to the checking nodes and back, and the rows of a single source compress worse.

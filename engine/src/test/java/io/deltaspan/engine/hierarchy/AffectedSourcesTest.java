@@ -33,7 +33,7 @@ class AffectedSourcesTest {
     return scenario.runBatch(jobs, caches, NODE_COUNT, plan, reference);
   }
 
-  /** The second what-if continues the first, and the third is its sibling. */
+  /** The second what-if continues the first, and the third is its sibling. Both lose a node. */
   @ParameterizedTest
   @CsvSource({
     "UNDIRECTED, false",
@@ -57,6 +57,8 @@ class AffectedSourcesTest {
         previous = scenario.base;
       }
       changeCell(scenario, changed, step);
+      // The last two nodes check the sources, and search the first affected ones.
+      scenario.unreachableNodeId = NODE_COUNT - step;
       previous = scenario.deriveIndex(changed, previous, 2);
       IndexedJobs jobs = inbound ? previous.reverseArcs() : previous;
 

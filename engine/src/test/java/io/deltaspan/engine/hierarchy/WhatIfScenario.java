@@ -11,15 +11,18 @@ import io.deltaspan.engine.hierarchy.query.SweepTotals;
 import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.ingest.partition.PartitionOptions;
+import io.deltaspan.runtime.StageNode;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestTasks;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +89,9 @@ final class WhatIfScenario {
   final long[] targetIds;
   final long budgetBytes;
 
+  /** All calls to this node fail; -1 for none. */
+  int unreachableNodeId = -1;
+
   WhatIfScenario(Variant variant) {
     random = new SplittableRandom(variant.name().hashCode());
     budgetBytes = DerivedIndexTest.getThreeLevelBudget(variant);
@@ -143,7 +149,7 @@ final class WhatIfScenario {
               stageId.set(node.getStageId());
               nodes.add(
                   new IndexedBatchTasks(
-                      node,
+                      injectFailures(node),
                       jobs.snapshot().layout(),
                       openIndex(jobs, caches, node.getNodeId()),
                       plan,
@@ -173,6 +179,17 @@ final class WhatIfScenario {
         SweepTotals.decodeBatch(jobs.snapshot().layout(), plan, List.of(totals)),
         nodes.stream().mapToLong(IndexedBatchTasks::countWork).sum(),
         nodes.stream().mapToLong(IndexedBatchTasks::countRelaxations).sum());
+  }
+
+  private StageNode injectFailures(StageNode node) {
+    return (StageNode)
+        Proxy.newProxyInstance(
+            StageNode.class.getClassLoader(),
+            new Class<?>[] {StageNode.class},
+            (_, method, arguments) ->
+                method.getName().startsWith("callNode") && arguments[0].equals(unreachableNodeId)
+                    ? CompletableFuture.failedFuture(new IOException("the node is unreachable"))
+                    : method.invoke(node, arguments));
   }
 
   private static PartSource openIndex(IndexedJobs jobs, Caches caches, int nodeId) {
