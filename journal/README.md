@@ -93,6 +93,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Heartbeats, and timeouts that follow the load](heartbeats.md)
 - [Reusing a base's sweeps](sweep-reuse.md)
 - [What-ifs under load](what-if-load.md)
+- [A what-if as differences from its base's result](result-differences.md)
 - [The stored level, and the table of a run](stored-level.md)
 - [Entry arcs](entry-arcs.md)
 - [Warming up the sweeps](sweep-warm-up.md)

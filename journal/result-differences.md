@@ -52,6 +52,20 @@ The dataflow sends more because a searched source's rows now leave the top graph
 
 In `ResultDifferencesTest`, one closure stores 60 instead of 207 KB. A full run sweeps 4.9 million arcs for its results, and the what-if 0.8; on nodes without any cache, 1.3 instead of 4.9, not counting the groups' sweeps that rebuild the baselines.
 
+### 100 machines
+
+`transport-29` on two cores each, before (6062fe0d) and after (b4b94861), on different machines; the tables' digests were equal. The second run has the search of only the affected sources, but not yet the stable owners.
+
+| Three closures at depots | Before | After |
+|---|---|---|
+| Stored MB per copy | 268 to 278 | 10 to 16; 16 to 51 for three others in mid-route |
+| Seconds from the last search of the top graph to the last copy, alone | 0.80 to 1.09 | 0.32 to 0.60; 0.22 to 0.95 for the other closures |
+| Most unchanged cells swept whole after their rows arrived | 79 | 0 |
+| Planning on the leader, ms | 23 to 27 | 43 to 72 |
+
+The first what-if after the caches were evicted took 6.9 s, and the next 1.8 s.
+The result with 51 MB appears to have a few changed vertices in one root for all sources. Storing a changed core as differences per vertex would shrink it, but every read of that source would then sweep the reference; it was not built.
+
 ## The price
 
 - The base's result, snapshot and index stay on disk until the last what-if that refers to them is deleted.
@@ -68,5 +82,6 @@ In `ResultDifferencesTest`, one closure stores 60 instead of 207 KB. A full run 
 | One value for a whole unchanged subtree | On the 100 machines, an unchanged block took 0.25 ms and an unchanged cell 0.2 to 0.7, so about 20 ms per node. Half of the what-ifs change one source in every cell, and visit all anyway |
 | Shifting a summary by a constant | It is not the reuse of equal inputs that the requirements allow |
 
-**What stands in the way.** A depot whose distances change everywhere costs 24 cells of 17 ms on each machine's two cores: 0.2 s, and 0.4 s on a slow one. Entry arcs would halve the arcs, but integers do not get them.
+**What stands in the way.** A depot whose distances change everywhere costs 24 cells of 17 ms on each machine's two cores: 0.2 s, and 0.4 s on a slow one. A changed cell takes 0.1 s for all sources on one thread, after its group's eight blocks on one or two machines.
+Entry arcs would halve the arcs, but integers do not get them.
 Without a complete base run, a what-if is stored whole as before.

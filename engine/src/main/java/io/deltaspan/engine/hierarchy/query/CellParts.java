@@ -67,6 +67,10 @@ final class CellParts {
     if (reference == null) {
       return pullRows(cell, memo, null);
     }
+    if (!reference.isShared(CELL_LEVEL, cell) && !plan.batchesSearches()) {
+      // A changed cell is always swept, and usually last. The cache keeps its program until then.
+      var _ = node.submitWork(estimateMemoryBytes(cell), () -> dataflow.loadCell(cell));
+    }
     return CompletableFuture.supplyAsync(
             () -> reference.getBatch().readCell(cell), Thread::startVirtualThread)
         .thenCompose(
