@@ -27,4 +27,24 @@ A node keeps its groups' cores and parts until the stage ends. If they could tak
 `GroupDataflowTest` counts two stages for the whole index, and compares the parts byte by byte after lost nodes and a stalled top group.
 
 On one host the stage gains nothing, since no core is idle: 12 nodes of two threads on four cores took 1.1 to 1.3 s for `transport-21` in 1,100 cells, against 0.8 to 0.9 s in two stages. That version rounded the pieces per group up, which cut every
-group of the first level in two; they are now rounded down. [Where the time goes](where-the-time-goes.md) has the times on separate machines.
+group of the first level in two; they are now rounded down.
+
+**On 100 other machines the stage took 5.1 s, against 5.3 s for three.** Each figure is one run. The guess that stages and barriers were most of the time was wrong: the chain is contraction.
+
+| Level | Groups | Mean time until a core exists, s | Last core, s after the start |
+|---|---|---|---|
+| 1 | 128 | 0.22 | 1.24; the median node's 0.28 |
+| 2 | 32 | 0.23 | 1.57 |
+| 3 | 8 | 0.53 | 2.01 |
+| 4 | 2 | 1.54, of which about 1 on one thread | 3.43 |
+| 5 | 1 | 1.53 | 4.73 |
+
+The last cores include the slower duplicates. Level 2 had its last member 0.03 s after that member's core existed.
+
+## What stands in the way
+
+| Next | Estimated gain |
+|---|---|
+| Hedging a late group of the first level | 0.3 to 0.5 s |
+| Pieces of the highest groups on several nodes | 0.4 s of level 4, and up to 1 s of level 5 |
+| A parallel end of a group's contraction | 1 s of level 4 |

@@ -47,7 +47,7 @@ The division among the rows is counted from the code. A general mechanism that d
 
 ## Slow machines and cold links
 
-None of these can be timed on one host. [Where the time goes](where-the-time-goes.md) has their sum on separate machines.
+None of these can be timed on one host, and they were not timed apart. With them and the batches, but with all supersteps, the derivation took **13.7 instead of 20.3 s** on 100 other machines, and sent 5.0 instead of 7.5 GB of rows. Each figure is one run.
 
 | Change | What it removes |
 |---|---|
@@ -55,6 +55,11 @@ None of these can be timed on one host. [Where the time goes](where-the-time-goe
 | Frames take the grid's other corner if their relay is slow | A relay moves as many bytes for others as for itself. It applies to all collective stages |
 | The grid's connections open when the parsing starts | A connection closes after two idle minutes, so every night opened 38 per node in the middle of the routing. A writer's 16 partners are in its column |
 | Rank 0 reads the shard table and the overlay during the parsing, and broadcasts them | All nodes connected to the first holder of each |
+
+In that run, the nodes that left their lookups to others still sent only 10 MB/s, at a third of their processor time. A worker handled frames only when one of its own was full, and so returned no credit while it grouped a batch
+or waited for a lookup. A shard's rows exceed the window, so the slow node waited once for each of its 24 shards. The routing now polls its frames about every 10 ms.
+
+Workers also send only the inspections of files that differ from the first, so that a node does not decode 400 equal ones.
 
 ## Not built
 

@@ -22,6 +22,12 @@ public interface Exchange {
      * pressure this call runs the superstep's {@link FrameHandler}.
      */
     ByteWriter beginRecord(int destinationRank);
+
+    /**
+     * Runs the superstep's {@link FrameHandler} on the frames that have arrived. A producer that
+     * computes for long between its frames calls this, since senders wait once a window is full.
+     */
+    default void pollFrames() {}
   }
 
   /** Consumes frames of whole records. It must not send, and must not retain {@code records}. */

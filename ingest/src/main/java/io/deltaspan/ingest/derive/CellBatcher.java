@@ -18,6 +18,8 @@ import java.util.List;
  * more for its header than for its rows (journal/refresh-routing.md).
  */
 final class CellBatcher {
+  private static final int CELLS_PER_POLL = 64;
+
   private record Range(long[][] columns, EdgeEntries entries) {}
 
   private final int firstCell;
@@ -87,6 +89,7 @@ final class CellBatcher {
       int[] cursors = offsets.clone();
       for (Range range : ranges) {
         groupColumn(range.columns[column], range.entries, cursors, grouped[column]);
+        sender.pollFrames();
       }
     }
     ranges.clear();
@@ -95,6 +98,9 @@ final class CellBatcher {
     for (int step = 0; step < cellCount; step++) {
       int cell = (firstCell + step) % cellCount;
       sender.sendRows(cell, grouped, offsets[cell], offsets[cell + 1]);
+      if (step % CELLS_PER_POLL == 0) {
+        sender.pollFrames();
+      }
     }
   }
 

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -51,6 +51,8 @@ final class ChangeRouter implements ChangeTable.Router {
 
   /** A parser looks up its rows of a shard if they are at least this share of their pages. */
   private static final double MIN_PAGE_FILL = 0.25;
+
+  private static final long POLL_INTERVAL_MILLIS = 10;
 
   private final Worker worker;
   private final Exchange exchange;
@@ -160,7 +162,8 @@ final class ChangeRouter implements ChangeTable.Router {
    */
   private final class LookupWindow implements RowPartitions.Sender {
     /** {@code entries} are empty if the rows fill too little of their pages. */
-    private record Lookup(int shard, long[][] columns, Future<Optional<EdgeEntries>> entries) {}
+    private record Lookup(
+        int shard, long[][] columns, CompletableFuture<Optional<EdgeEntries>> entries) {}
 
     private final EdgeDirectory directory;
     private final RowPartitions.Sender sender;
@@ -182,6 +185,7 @@ final class ChangeRouter implements ChangeTable.Router {
 
     @Override
     public void sendRows(int shard, long[][] chunk, int start, int end) {
+      sender.pollFrames();
       if (delegatesLookups || end - start < MIN_BATCH_LENGTH) {
         sender.sendRows(cellCount + shard, chunk, start, end);
         return;
@@ -215,12 +219,24 @@ final class ChangeRouter implements ChangeTable.Router {
         Lookup lookup = lookups.remove();
         int length = lookup.columns[EDGE_ID].length;
         rowCount -= length;
+        // A slow node sends all its rows of a shard to one worker, and waits for its credit.
+        do {
+          sender.pollFrames();
+        } while (!awaitLookup(lookup.entries));
         Futures.awaitResult(lookup.entries)
             .ifPresentOrElse(
                 entries -> batcher.addRows(sender, lookup.columns, entries),
                 () -> sender.sendRows(cellCount + lookup.shard, lookup.columns, 0, length));
       }
     }
+  }
+
+  /** Returns whether {@code lookup} has ended within {@link #POLL_INTERVAL_MILLIS}. */
+  private static boolean awaitLookup(CompletableFuture<?> lookup) {
+    return Futures.awaitResult(
+        lookup
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
   }
 
   private boolean hasReverseWeights(ChangeTable table) {

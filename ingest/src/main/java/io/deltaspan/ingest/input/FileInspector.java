@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -96,41 +97,53 @@ final class FileInspector implements AutoCloseable {
     DeferredFailures failures = new DeferredFailures(exchange);
     List<Proposal<Inspection>> inspections = new ArrayList<>();
     worker.reportProgress("opening files", 0);
-    if (files.size() > 1) {
-      shareFirstLayout(files);
-    }
+    Optional<FileLayout> firstLayout =
+        files.size() > 1 ? shareFirstLayout(files) : Optional.empty();
+    // Most parts of a table are plain text like the first, which all workers assume.
+    IntFunction<Optional<Inspection>> assumed =
+        index -> firstLayout.map(layout -> new Inspection(index, layout, List.of(), null, false));
     Map<Integer, Inspection> decoded = decodeLargeFiles(files);
-    return failures.exchangeAndGather(
-        outbox -> {
-          for (int index = 0; index < files.size() && !failures.hasLocalFailure(); index++) {
-            if (!isOwnFile(files, index)) {
-              continue;
-            }
-            exchange.checkAborted();
-            try {
-              inspections.add(
-                  new Proposal<>(
-                      index,
+    List<Inspection> others =
+        failures.exchangeAndGather(
+            outbox -> {
+              for (int index = 0; index < files.size() && !failures.hasLocalFailure(); index++) {
+                if (!isOwnFile(files, index)) {
+                  continue;
+                }
+                exchange.checkAborted();
+                try {
+                  Inspection inspection =
                       decoded.containsKey(index)
                           ? decoded.get(index)
-                          : inspectFile(index, files.get(index), outbox)));
-            } catch (DeltaspanException failure) {
-              // Any other failure may come from inside the exchange, which cannot continue.
-              if (failure.getCode() != ErrorCode.INVALID_INPUT
-                  && failure.getCode() != ErrorCode.INPUT_LOST) {
-                throw failure;
+                          : inspectFile(index, files.get(index), outbox);
+                  if (!assumed.apply(index).equals(Optional.of(inspection))) {
+                    inspections.add(new Proposal<>(index, inspection));
+                  }
+                } catch (DeltaspanException failure) {
+                  // Any other failure may come from inside the exchange, which cannot continue.
+                  if (failure.getCode() != ErrorCode.INVALID_INPUT
+                      && failure.getCode() != ErrorCode.INPUT_LOST) {
+                    throw failure;
+                  }
+                  failures.addFailure(index, failure);
+                }
               }
-              failures.addFailure(index, failure);
-            }
-          }
-          return inspections;
-        },
-        (_, records) -> {
-          while (records.hasRemaining()) {
-            receiveRecord(records);
-          }
-        },
-        Inspection.class);
+              return inspections;
+            },
+            (_, records) -> {
+              while (records.hasRemaining()) {
+                receiveRecord(records);
+              }
+            },
+            Inspection.class);
+    Map<Integer, Inspection> othersByIndex = new HashMap<>();
+    others.forEach(inspection -> othersByIndex.put(inspection.fileIndex(), inspection));
+    return IntStream.range(0, files.size())
+        .mapToObj(
+            index ->
+                Objects.requireNonNullElseGet(
+                    othersByIndex.get(index), () -> assumed.apply(index).orElseThrow()))
+        .toList();
   }
 
   private boolean isOwnFile(List<FileContent> files, int index) {
@@ -201,19 +214,21 @@ final class FileInspector implements AutoCloseable {
   }
 
   /** Tells all workers the layout of the first file, whose header the others may lack. */
-  private void shareFirstLayout(List<FileContent> files) {
-    IntStream.range(0, files.size())
-        .filter(index -> files.get(index).getSizeBytes() > 0)
-        .boxed()
-        .findFirst()
-        .flatMap(
-            index ->
-                Collectives.computeOnce(
-                    exchange,
-                    isOwnFile(files, index),
-                    () -> detectTextLayout(files.get(index)),
-                    FileLayout.class))
-        .ifPresent(layout -> detector = detector.withFirstPart(layout));
+  private Optional<FileLayout> shareFirstLayout(List<FileContent> files) {
+    Optional<FileLayout> first =
+        IntStream.range(0, files.size())
+            .filter(index -> files.get(index).getSizeBytes() > 0)
+            .boxed()
+            .findFirst()
+            .flatMap(
+                index ->
+                    Collectives.computeOnce(
+                        exchange,
+                        isOwnFile(files, index),
+                        () -> detectTextLayout(files.get(index)),
+                        FileLayout.class));
+    first.ifPresent(layout -> detector = detector.withFirstPart(layout));
+    return first;
   }
 
   private Optional<FileLayout> detectTextLayout(FileContent file) {

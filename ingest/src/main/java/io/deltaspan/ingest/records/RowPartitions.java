@@ -26,6 +26,9 @@ public final class RowPartitions {
   public interface Sender {
     void sendRows(int partition, long[][] columns, int start, int end);
 
+    /** See {@link Exchange.Outbox#pollFrames}. */
+    default void pollFrames() {}
+
     /** Sends each of the ascending rows to the partition of the last first id not above its own. */
     default void sendRanges(long[] firstIds, long[][] columns) {
       long[] ids = columns[0];
@@ -45,6 +48,38 @@ public final class RowPartitions {
   private static final int BLOCK_LENGTH = 4096;
 
   private record Block(long firstId, long lastId, int rowCount, ByteReader columns) {}
+
+  /** Encodes each block in {@code block}, since its length precedes it. */
+  private record BlockSender(
+      Exchange.Outbox outbox, IntUnaryOperator rankOfPartition, ByteWriter block)
+      implements Sender {
+    @Override
+    public void sendRows(int partition, long[][] columns, int start, int end) {
+      for (int from = start; from < end; from += BLOCK_LENGTH) {
+        int to = Math.min(end, from + BLOCK_LENGTH);
+        block.clear();
+        block
+            .putVarLong(columns[0][from])
+            .putVarLong(columns[0][to - 1] - columns[0][from])
+            .putVarLong(to - (long) from);
+        PatchedColumn.writeAscendingLongs(block, columns[0], from, to);
+        for (int column = 1; column < columns.length; column++) {
+          PatchedColumn.writeLongs(block, columns[column], from, to);
+        }
+        outbox
+            .beginRecord(rankOfPartition.applyAsInt(partition))
+            .putVarLong(partition)
+            .putVarLong(to - (long) from)
+            .putVarLong(block.getSize())
+            .putBytes(block.getArray(), 0, block.getSize());
+      }
+    }
+
+    @Override
+    public void pollFrames() {
+      outbox.pollFrames();
+    }
+  }
 
   /** The blocks that are read together. */
   private static final class Segment {
@@ -71,31 +106,9 @@ public final class RowPartitions {
   /** Collective: adds the rows that any worker's {@code producer} sends to the own partitions. */
   public void shuffleRows(
       Exchange exchange, IntUnaryOperator rankOfPartition, Consumer<Sender> producer) {
-    ByteWriter block = new ByteWriter();
     ByteWriter stored = new ByteWriter();
     exchange.exchangeRecords(
-        outbox ->
-            producer.accept(
-                (partition, columns, start, end) -> {
-                  for (int from = start; from < end; from += BLOCK_LENGTH) {
-                    int to = Math.min(end, from + BLOCK_LENGTH);
-                    block.clear();
-                    block
-                        .putVarLong(columns[0][from])
-                        .putVarLong(columns[0][to - 1] - columns[0][from])
-                        .putVarLong(to - (long) from);
-                    PatchedColumn.writeAscendingLongs(block, columns[0], from, to);
-                    for (int column = 1; column < columns.length; column++) {
-                      PatchedColumn.writeLongs(block, columns[column], from, to);
-                    }
-                    outbox
-                        .beginRecord(rankOfPartition.applyAsInt(partition))
-                        .putVarLong(partition)
-                        .putVarLong(to - (long) from)
-                        .putVarLong(block.getSize())
-                        .putBytes(block.getArray(), 0, block.getSize());
-                  }
-                }),
+        outbox -> producer.accept(new BlockSender(outbox, rankOfPartition, new ByteWriter())),
         (_, records) -> {
           while (records.hasRemaining()) {
             Segment segment = reserveRows(records.getVarInt(), records.getVarInt());

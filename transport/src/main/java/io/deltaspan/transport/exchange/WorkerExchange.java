@@ -123,6 +123,14 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
     return buffer;
   }
 
+  @Override
+  public void pollFrames() {
+    boolean wasSendingAllowed = isSendingAllowed;
+    isSendingAllowed = false;
+    handleMessages();
+    isSendingAllowed = wasSendingAllowed;
+  }
+
   private int getSizeFactor() {
     return bufferedRanks.size() <= buffers.length / SPARSE_RANK_DIVISOR
         ? ExchangeTuning.SPARSE_FACTOR
