@@ -44,6 +44,8 @@ class SnapshotColumnsTest {
   private static final String VERTICES = "id,lon,lat\n1,2.35,48.85\n2,-0.5,44.8\n3,5,-4\n";
   private static final Map<String, Object> OPTIONS =
       Map.of("directed", true, "attributes", List.of("km", "toll"));
+  private static final Map<String, Object> COST_OPTIONS =
+      Map.of("directed", true, "attributes", List.of("cost"), "columns", List.of("weight=cost"));
 
   @TempDir Path directory;
 
@@ -375,16 +377,7 @@ class SnapshotColumnsTest {
   @ValueSource(strings = {"-,edge_id,weight", "EDGE_ID=ref", "edge_id=ref"})
   void updatesAWeightAndItsAttributeByTheSameIdColumn(String columns) {
     StoredSnapshot updated =
-        loadTexts(
-                "u,v,cost\n1,2,5\n2,3,4\n",
-                VERTICES,
-                Map.of(
-                    "directed",
-                    true,
-                    "attributes",
-                    List.of("cost"),
-                    "columns",
-                    List.of("weight=cost")))
+        loadTexts("u,v,cost\n1,2,5\n2,3,4\n", VERTICES, COST_OPTIONS)
             .deriveText(
                 Map.of(Change.UPDATE_WEIGHTS, "id,ref,cost\n0,1,50\n"),
                 Map.of("columns", List.of(columns.split(",", -1))),
@@ -410,16 +403,7 @@ class SnapshotColumnsTest {
       String columns, String firstFile, String secondFile) {
     List<String> texts = List.of(firstFile, secondFile);
     StoredSnapshot updated =
-        loadTexts(
-                "u,v,cost\n1,2,5\n2,3,6\n3,1,7\n1,3,8\n",
-                VERTICES,
-                Map.of(
-                    "directed",
-                    true,
-                    "attributes",
-                    List.of("cost"),
-                    "columns",
-                    List.of("weight=cost")))
+        loadTexts("u,v,cost\n1,2,5\n2,3,6\n3,1,7\n1,3,8\n", VERTICES, COST_OPTIONS)
             .deriveFiles(
                 IntStream.range(0, texts.size())
                     .mapToObj(
