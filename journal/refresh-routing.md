@@ -56,8 +56,9 @@ None of these can be timed on one host, and they were not timed apart. With them
 | The grid's connections open when the parsing starts | A connection closes after two idle minutes, so every night opened 38 per node in the middle of the routing. A writer's 16 partners are in its column |
 | Rank 0 reads the shard table and the overlay during the parsing, and broadcasts them | All nodes connected to the first holder of each |
 
-In that run, the nodes that left their lookups to others still sent only 10 MB/s, at a third of their processor time. A worker handled frames only when one of its own was full, and so returned no credit while it grouped a batch
+In that run, the nodes that left their lookups to others still sent only about 20 MB/s, some at a third of their processor time. A worker handled frames only when one of its own was full, and so returned no credit while it grouped a batch
 or waited for a lookup. A shard's rows exceed the window, so the slow node waited once for each of its 24 shards. The routing now polls its frames about every 10 ms.
+Half of their 60 MB were pages of the directory for other parsers, so remote reads now ask a slow holder last.
 
 Workers also send only the inspections of files that differ from the first, so that a node does not decode 400 equal ones.
 

@@ -278,6 +278,7 @@ public final class DeriveJob extends LoadJob {
               IntStream.range(0, exchange.getWorkerCount())
                   .filter(rank -> shares.containsKey(node.nodeIdOfRank()[rank]))
                   .forEach(exchange::avoidRelay);
+              context.avoidReadsFrom(shares.keySet());
               return new SnapshotDeriver.Assignment(
                   cellAssigner.apply(shares),
                   shardAssigner.apply(shares),

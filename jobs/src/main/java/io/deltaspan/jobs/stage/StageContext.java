@@ -20,10 +20,13 @@ import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.StorageNode;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -35,6 +38,7 @@ public final class StageContext {
   private final List<StorageNode> participants;
   private final ArtifactReader reader;
   private final IdleExecutor idleExecutor;
+  private final Set<Integer> slowNodeIds = ConcurrentHashMap.newKeySet();
 
   public StageContext(
       StageAssignment assignment, BlobClient client, PartCache cache, IdleExecutor idleExecutor) {
@@ -47,6 +51,9 @@ public final class StageContext {
         assignment.readableNodes().stream()
             .collect(Collectors.toMap(StorageNode::id, node -> node));
     participants = assignment.participants().stream().map(NodeRecord::node).toList();
+    assignment.participants().stream()
+        .filter(NodeRecord::isSlow)
+        .forEach(record -> slowNodeIds.add(record.node().id()));
     reader =
         new ArtifactReader(
             client,
@@ -57,6 +64,7 @@ public final class StageContext {
                 return Arrays.stream(getReplicaNodeIds(id.artifactId(), id.partIndex()))
                     .mapToObj(readableNodes::get)
                     .filter(Objects::nonNull)
+                    .sorted(Comparator.comparing(node -> slowNodeIds.contains(node.id())))
                     .toList();
               }
 
@@ -71,6 +79,13 @@ public final class StageContext {
                     .resolveBlob(part.partIndex());
               }
             });
+  }
+
+  /**
+   * Makes later remote reads ask {@code nodeIds} last, like the nodes that are known to be slow.
+   */
+  public void avoidReadsFrom(Set<Integer> nodeIds) {
+    slowNodeIds.addAll(nodeIds);
   }
 
   public IdleExecutor getIdleExecutor() {
