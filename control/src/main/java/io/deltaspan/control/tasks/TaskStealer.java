@@ -85,6 +85,9 @@ final class TaskStealer {
 
   static final Duration QUERY_INTERVAL = Duration.ofMillis(100);
 
+  /** A node with queued tasks asks this many peers per unscaled round, since packets cost time. */
+  private static final int MAX_BUSY_QUERY_COUNT = 10;
+
   private static final int FINISHED = 0;
   private static final Logger LOG = LoggerFactory.getLogger(TaskStealer.class);
 
@@ -232,8 +235,15 @@ final class TaskStealer {
                 .add(taskIndex);
           }
         });
+    boolean isBusy = runner.hasQueuedTask();
     tasksByRunner.entrySet().stream()
-        .sorted(Comparator.comparingInt(entry -> -entry.getValue().size()))
+        .sorted(
+            Comparator.comparingLong(
+                entry ->
+                    isBusy
+                        ? nextQueryNanosById.getOrDefault(entry.getKey(), 0L)
+                        : -entry.getValue().size()))
+        .limit(isBusy ? (long) MAX_BUSY_QUERY_COUNT * endpoint.getTimeoutScale() : Long.MAX_VALUE)
         .forEach(entry -> sendQueryIfDue(entry.getKey(), entry.getValue()));
   }
 

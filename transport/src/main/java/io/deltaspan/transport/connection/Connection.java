@@ -70,6 +70,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   abstract void handleClose(String reason);
 
+  /** Queues the link messages that should share the packet of a write that is due anyway. */
+  void prepareWrite() {}
+
   /** Returns whether expected input has been missing for a whole tick. */
   final boolean isSilent() {
     return isSilent;
@@ -129,6 +132,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     Channel socket = channel;
     if (socket == null || !isConnected) {
       return;
+    }
+    if (isAuthenticated && sendQueue.getQueuedBytes() > 0) {
+      prepareWrite();
     }
     LinkFaults faults = network.getLinkFaults();
     for (int count = 0; socket.isWritable() && sendQueue.getQueuedBytes() > 0; count++) {

@@ -5,7 +5,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The side of a connection that accepted it. It acknowledges input once per tick, and at once after
+ * The side of a connection that accepted it. It acknowledges input with each response, once per tick, and at once after
  * a ping or a gap, which the peer may have been counting as silence.
  */
 final class InboundConnection extends Connection {
@@ -53,10 +53,21 @@ final class InboundConnection extends Connection {
     return isIncomplete;
   }
 
+  @Override
+  void prepareWrite() {
+    if (receivedCount > acknowledgedCount) {
+      sendQueue.addMessage(createAcknowledgment(), true);
+    }
+  }
+
   private void sendAcknowledgment() {
+    sendLinkMessage(createAcknowledgment());
+  }
+
+  private Message createAcknowledgment() {
     acknowledgedCount = receivedCount;
     acknowledgedAtNanos = System.nanoTime();
-    sendLinkMessage(new Message(Message.Type.ACKNOWLEDGMENT, receivedCount, Message.EMPTY));
+    return new Message(Message.Type.ACKNOWLEDGMENT, receivedCount, Message.EMPTY);
   }
 
   @Override
