@@ -58,7 +58,9 @@ public final class ValueFetcher {
 
   private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(100);
 
-  /** A value is overdue once it has been runnable for this long, plus the node's allowance. */
+  /**
+   * An owner reports a value that has been runnable for this long. The caller adds its allowance.
+   */
   private static final Duration OVERDUE_TIMEOUT = Duration.ofMillis(200);
 
   /** In the position of a request's offset: asks only whether the value has been computed. */
@@ -107,8 +109,8 @@ public final class ValueFetcher {
     private final boolean isCritical;
     private final long startNanos = clockNanos;
 
-    /** The last time at which the value was not runnable. Only the timer changes it. */
-    private long blockedNanos = startNanos;
+    /** The last system time, which includes pauses, at which the value was not runnable. */
+    private long blockedNanos = System.nanoTime();
 
     HeldResponse(long key, CompletableFuture<byte[]> response) {
       this.key = key;
@@ -116,12 +118,12 @@ public final class ValueFetcher {
       isCritical = values.isCritical(key);
     }
 
-    void checkTimeouts(long overdueNanos) {
+    void checkTimeouts() {
       if (closed || clockNanos - startNanos > MAX_HOLD_TIME.toNanos()) {
         response.complete(PENDING);
       } else if (!isCritical || !values.isRunnable(key)) {
-        blockedNanos = clockNanos;
-      } else if (clockNanos - blockedNanos > overdueNanos) {
+        blockedNanos = System.nanoTime();
+      } else if (System.nanoTime() - blockedNanos > scaleDuration(OVERDUE_TIMEOUT)) {
         response.complete(OVERDUE);
       }
     }
@@ -138,7 +140,7 @@ public final class ValueFetcher {
 
   private final Set<Integer> lateNodeIds = ConcurrentHashMap.newKeySet();
 
-  /** The first owners of hedged fetches. Later groups hedge their values at once. */
+  /** Owners that were hedged or overtaken. Later groups and critical values hedge at once. */
   private final Set<Integer> slowNodeIds = ConcurrentHashMap.newKeySet();
 
   private final Map<Integer, Owner> owners = new ConcurrentHashMap<>();
@@ -163,6 +165,9 @@ public final class ValueFetcher {
   public CompletableFuture<byte[]> fetchValue(long key) {
     Fetch fetch = new Fetch(key);
     fetch.requestFromNextOwner();
+    if (slowNodeIds.contains(fetch.ownerIds[0]) && values.isCritical(key)) {
+      var _ = fetch.hedgeOnce();
+    }
     return fetch.result;
   }
 
@@ -271,10 +276,7 @@ public final class ValueFetcher {
       node.getResponseDelays().recordLocalDelay(delayNanos);
       long nowNanos = clockNanos + scaleDuration(TICK) + Math.min(delayNanos, scaleDuration(TICK));
       clockNanos = nowNanos;
-      long overdueNanos =
-          scaleDuration(OVERDUE_TIMEOUT)
-              + node.getResponseDelays().getAllowanceNanos(node.getTimeoutScale());
-      heldResponses.forEach(held -> held.checkTimeouts(overdueNanos));
+      heldResponses.forEach(HeldResponse::checkTimeouts);
       owners.values().forEach(Owner::checkTransfers);
     } finally {
       hasTimer.set(false);
@@ -295,6 +297,7 @@ public final class ValueFetcher {
     private final int preferredId;
     private final AtomicInteger requestedCount = new AtomicInteger();
     private final AtomicInteger failedCount = new AtomicInteger();
+    private final AtomicInteger overdueCount = new AtomicInteger();
     private final AtomicBoolean isOverdue = new AtomicBoolean();
 
     Fetch(long key) {
@@ -353,13 +356,20 @@ public final class ValueFetcher {
       }
     }
 
+    /** Counts a {@code status}. A slow owner has a large allowance, so the caller's applies. */
+    boolean isBeyondAllowance(byte[] status) {
+      return Arrays.equals(status, OVERDUE)
+          && overdueCount.incrementAndGet() * scaleDuration(OVERDUE_TIMEOUT)
+              > node.getResponseDelays().getAllowanceNanos(node.getTimeoutScale());
+    }
+
     private void watchLocalValue() {
       if (canHedge() && values.isCritical(key)) {
         var _ =
             holdResponse(key, result.thenApply(_ -> COMPUTED))
                 .thenAccept(
                     status -> {
-                      if (Arrays.equals(status, OVERDUE)) {
+                      if (isBeyondAllowance(status)) {
                         var _ = hedgeOnce();
                       } else {
                         watchLocalValue();
@@ -563,7 +573,7 @@ public final class ValueFetcher {
     private void acceptChunk(int offset, byte[] chunk) {
       owner.contactNanos = clockNanos;
       if (chunk.length < CHUNK_HEADER_BYTES) {
-        if (Arrays.equals(chunk, OVERDUE)) {
+        if (fetch.isBeyondAllowance(chunk)) {
           handleOverdue();
         }
         requestChunk(offset);
@@ -584,6 +594,9 @@ public final class ValueFetcher {
       int length = chunk.length - CHUNK_HEADER_BYTES;
       System.arraycopy(chunk, CHUNK_HEADER_BYTES, value, offset, length);
       if (receivedBytes.addAndGet(length) == value.length) {
+        if (isHedge && !fetch.result.isDone()) {
+          slowNodeIds.add(fetch.ownerIds[0]);
+        }
         fetch.result.complete(value);
       }
       for (int count = offset == 0 ? WINDOW_CHUNK_COUNT : 1; count > 0; count--) {

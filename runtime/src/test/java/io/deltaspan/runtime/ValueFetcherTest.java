@@ -167,10 +167,14 @@ class ValueFetcherTest {
     assertThat(fetchers.get(callerId).fetchValue(5).join()).isEqualTo(createValue(5));
     assertThat(computingIds).contains(0, 1);
 
-    // The owner keeps its other values.
+    // The owner keeps its other values, but the critical ones are hedged at once.
     computingIds.clear();
     assertThat(fetchers.get(callerId).fetchValue(6).join()).isEqualTo(createValue(6));
     assertThat(computingIds).contains(0);
+    gate = new CompletableFuture<>();
+    computingIds.clear();
+    var _ = fetchers.get(callerId).fetchValue(7);
+    assertThat(computingIds).contains(0, callerId == 1 ? 0 : 1);
     fetchers.forEach(ValueFetcher::close);
   }
 

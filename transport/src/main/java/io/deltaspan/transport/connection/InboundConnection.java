@@ -5,8 +5,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The side of a connection that accepted it. It acknowledges input with each response, once per tick, and at once after
- * a ping or a gap, which the peer may have been counting as silence.
+ * The side of a connection that accepted it. It acknowledges input with each response, once per
+ * tick, and at once after a ping or a gap, which the peer may have been counting as silence.
  */
 final class InboundConnection extends Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);

@@ -75,7 +75,7 @@ final class LevelDataflow implements ValueFetcher.Values {
    */
   private static final int MIN_CRITICAL_NODE_COUNT = 65;
 
-  /** Wider blocks of the top graph mean that every worker searches, so none is free to hedge. */
+  /** On few nodes, wider blocks of the top graph leave no worker free to hedge. */
   private static final int MAX_HEDGED_WIDTH = 2;
 
   /**
@@ -145,6 +145,8 @@ final class LevelDataflow implements ValueFetcher.Values {
   /** The values of a level are critical if they are at most this many. */
   private final int maxCriticalCount;
 
+  private final boolean hedgesTop;
+
   /** The values that are requested in chunks, and that no block holds. */
   private final FutureCache<Key, byte[]> encodings = new FutureCache<>();
 
@@ -176,6 +178,11 @@ final class LevelDataflow implements ValueFetcher.Values {
     int nodeCount = node.listNodeIds().length;
     maxCriticalCount =
         nodeCount < MIN_CRITICAL_NODE_COUNT ? 0 : MAX_CRITICAL_VALUES_PER_NODE * nodeCount;
+    int topWidth = plan.blockWidths()[topLevel];
+    hedgesTop =
+        topWidth <= MAX_HEDGED_WIDTH
+            || (maxCriticalCount > 0
+                && plan.sourceAddresses().length < topWidth * node.countWorkers());
     fetcher = new ValueFetcher(node, this);
     reference =
         referenceBatch == null
@@ -422,8 +429,9 @@ final class LevelDataflow implements ValueFetcher.Values {
   @Override
   public boolean isRunnable(long packedKey) {
     Key key = Key.unpack(packedKey);
-    return runnableKeys.contains(
-        new Key(key.level(), key.group(), key.source(), Math.min(key.output(), 0)));
+    return TopBlocks.isCheck(key)
+        || runnableKeys.contains(
+            new Key(key.level(), key.group(), key.source(), Math.min(key.output(), 0)));
   }
 
   /** The exits and the blocks of the upper groups are few, and many cells wait for each. */
@@ -432,7 +440,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     Key key = Key.unpack(packedKey);
     int sourceCount = plan.sourceAddresses().length;
     if (key.level() < CELL_LEVEL || key.level() == topLevel) {
-      return false;
+      return maxCriticalCount > 0 && (TopBlocks.isCheck(key) || TopBlocks.isSingleSearch(key));
     }
     if (key.output() == Key.EXIT) {
       return sourceCount <= maxCriticalCount;
@@ -549,7 +557,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private CompletableFuture<List<byte[]>> fetchValues(int level, Stream<Key> keys) {
     LongStream packedKeys = keys.mapToLong(Key::pack);
     return FutureCache.collectResults(
-        level == topLevel && plan.blockWidths()[level] <= MAX_HEDGED_WIDTH
+        level == topLevel && hedgesTop
             ? fetcher.fetchHedgedValues(packedKeys.toArray())
             : packedKeys.mapToObj(fetcher::fetchValue).toList());
   }

@@ -119,6 +119,15 @@ final class TopBlocks {
             });
   }
 
+  /** Returns whether a value is a result of {@link AffectedSources}, which all groups wait for. */
+  static boolean isCheck(Key key) {
+    return key.level() == AFFECTED_LEVEL || key.level() == REPAIRED_LEVEL;
+  }
+
+  static boolean isSingleSearch(Key key) {
+    return key.level() == SEARCHED_LEVEL;
+  }
+
   private boolean usesLanes() {
     return blockWidth > TopSearch.MAX_SCALAR_WIDTH;
   }
@@ -153,6 +162,9 @@ final class TopBlocks {
     if (key.level() == ReferenceExits.LEVEL) {
       return getAffected().getExits().listOwnerIds(key);
     }
+    if (isCheck(key)) {
+      return searchers.listCheckOwnerIds(key.source() / BLOCK_WIDTH);
+    }
     if (key.level() != topLevel) {
       int listCount = Math.ceilDiv(plan.sourceAddresses().length, BLOCK_WIDTH);
       return searchers.listRankOwnerIds(key.source() / BLOCK_WIDTH, listCount, key.group());
@@ -169,7 +181,7 @@ final class TopBlocks {
       case AFFECTED_LEVEL -> {
         // This node searches the block's first affected sources. A cluster that needs lanes has too
         // few workers to load the graph in vain.
-        if (!usesLanes()) {
+        if (!usesLanes() && listOwnerIds(key)[0] == node.getNodeId()) {
           var _ = getSearch(false);
         }
         yield getAffected()

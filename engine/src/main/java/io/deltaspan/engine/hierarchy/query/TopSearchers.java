@@ -42,6 +42,17 @@ record TopSearchers(int[] nodeIds, int nodeWorkerCount) {
     return listOwnerIds(list + rank / nodeWorkerCount * listCount, nodeIds.length);
   }
 
+  /**
+   * Returns the first owner of rank 0 in {@code list}, and then distant nodes, whose hedges do not
+   * delay the searches of the low ranks.
+   */
+  int[] listCheckOwnerIds(int list) {
+    int stride = Math.max(1, nodeIds.length / OWNER_COUNT);
+    return IntStream.range(0, Math.min(OWNER_COUNT, nodeIds.length))
+        .map(copy -> nodeIds[(list + copy * stride) % nodeIds.length])
+        .toArray();
+  }
+
   private int countNodes(int searchCount) {
     return Math.min(nodeIds.length, Math.ceilDiv(searchCount, nodeWorkerCount));
   }
