@@ -93,6 +93,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Heartbeats, and timeouts that follow the load](heartbeats.md)
 - [Reusing a base's sweeps](sweep-reuse.md)
 - [What-ifs under load](what-if-load.md)
+- [A what-if outside its run](what-if-requests.md)
 - [A what-if as differences from its base's result](result-differences.md)
 - [The stored level, and the table of a run](stored-level.md)
 - [Entry arcs](entry-arcs.md)
@@ -161,6 +162,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Exports and subset queries](exports.md)
 - [Tables: sweeping only what the targets depend on](restricted-sweep.md)
 - [Tables and exports on one scatter-gather executor](scatter-gather.md)
+- [Reads of hundreds of nodes](read-relays.md)
 - [Distances and routes without sweeping whole cells](point-reads.md)
 - [Reads from the target's side](target-labels.md)
 - [The nearest source of every vertex](nearest-sources.md)

@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class NodeListCodecTest {
+  private static final List<NodeRecord.State> STATES = List.of(NodeRecord.State.values());
+
   private final SplittableRandom random = new SplittableRandom(3);
 
   private NodeRecord createRecord(int id) {
@@ -23,7 +25,7 @@ class NodeListCodecTest {
             host + ":7400",
             500L << 30,
             new UUID(random.nextLong(), random.nextLong()).toString()),
-        NodeRecord.State.values()[id % NodeRecord.State.values().length],
+        STATES.get(id % STATES.size()),
         host + ":7401",
         1 + id % 4,
         6L << 30,
