@@ -30,8 +30,8 @@ final class AffectedSources {
   /** A block of a larger region takes as long as the searches that it saves. */
   private static final double MAX_CHANGED_ARC_SHARE = 0.25;
 
-  /** Per word and arc of the region: both versions, each as edges, their copies and rows. */
-  private static final int BYTES_PER_ARC_WORD = 100;
+  /** Per word and arc of the region: its edges, their copies, and the rows of both directions. */
+  private static final int BYTES_PER_ARC_WORD = 80;
 
   /** Per word and vertex of the region: both versions of its distance, and their encodings. */
   private static final int BYTES_PER_VERTEX_WORD = 24;
@@ -146,17 +146,19 @@ final class AffectedSources {
   }
 
   private CompletableFuture<ChangedRegion> loadRegion() {
-    CompletableFuture<List<BuiltPart>> earlier = readCores(reference.getBatch().indexParts());
-    CompletableFuture<List<BuiltPart>> current = readCores(indexParts);
-    return CompletableFuture.allOf(earlier, current)
+    // The comparison runs on the worker of the later join.
+    return joinCores(reference.getBatch().indexParts())
+        .thenCombine(joinCores(indexParts), ChangedRegion::new);
+  }
+
+  private CompletableFuture<JoinedCores> joinCores(PartSource index) {
+    return readCores(index)
         .thenCompose(
-            _ ->
+            cores ->
                 submitWork(
                     "join changed groups",
                     BYTES_PER_ARC_WORD * changedArcCount,
-                    () ->
-                        new ChangedRegion(
-                            earlier.join(), current.join(), layout, snapshot.directed())));
+                    () -> new JoinedCores(cores, layout, snapshot.directed())));
   }
 
   private CompletableFuture<List<BuiltPart>> readCores(PartSource index) {

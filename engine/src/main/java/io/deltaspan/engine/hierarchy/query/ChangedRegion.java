@@ -1,9 +1,6 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import io.deltaspan.engine.hierarchy.build.BuiltPart;
 import io.deltaspan.engine.hierarchy.query.JoinedCores.Exit;
-import io.deltaspan.format.DistanceLayout;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -22,18 +19,12 @@ import java.util.stream.IntStream;
 final class ChangedRegion {
   private final JoinedCores earlier;
   private final JoinedCores current;
-  private final int groupCount;
   private final boolean hasEqualInterface;
 
-  /** Both lists have the same groups. */
-  ChangedRegion(
-      List<BuiltPart> earlierGroups,
-      List<BuiltPart> currentGroups,
-      DistanceLayout layout,
-      boolean directed) {
-    earlier = new JoinedCores(earlierGroups, layout, directed);
-    current = new JoinedCores(currentGroups, layout, directed);
-    groupCount = currentGroups.size();
+  /** Both have the same groups. */
+  ChangedRegion(JoinedCores earlier, JoinedCores current) {
+    this.earlier = earlier;
+    this.current = current;
     hasEqualInterface = current.hasInterfaceOf(earlier);
   }
 
@@ -50,17 +41,13 @@ final class ChangedRegion {
     if (!hasEqualInterface) {
       return Optional.empty();
     }
-    long[] terminalDistances = earlier.gatherTerminals(earlierDistances);
-    JoinedCores.Search after = current.new Search();
-    JoinedCores.Search before = earlier.new Search();
-    if (!after.confirmDistances(terminalDistances, currentExit)
-        || !before.confirmDistances(terminalDistances, earlierExit)) {
+    long[] distances = earlier.gatherDistances(earlierDistances);
+    JoinedCores.Search search = current.new Search();
+    if (!search.confirmDistances(distances, currentExit)
+        || earlier.isAnyDerived(search.listEntryTerminals(), distances, earlierExit)) {
       return Optional.empty();
     }
-    BitSet lost = before.listDerivedTerminals();
-    lost.andNot(after.listDerivedTerminals());
-    return lost.isEmpty()
-        ? Optional.of(IntStream.range(0, groupCount).mapToObj(after::selectDistances).toList())
-        : Optional.empty();
+    return Optional.of(
+        IntStream.range(0, current.countGroups()).mapToObj(search::selectDistances).toList());
   }
 }

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import static io.deltaspan.format.WeightFormat.OVERFLOW;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.engine.graph.SearchGraph;
@@ -19,6 +20,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,9 @@ final class JoinedCores {
 
   private static final int OUTSIDE = -1;
 
+  /** Adding a packed weight to such a key does not saturate. */
+  private static final long MAX_PACKED_KEY = OVERFLOW - Integer.MAX_VALUE;
+
   private final DistanceLayout layout;
 
   /** Ascending: the complement of each hub's index, and each other terminal's address. */
@@ -47,6 +52,7 @@ final class JoinedCores {
   private final List<CellLayout> coreLayouts;
   private final Set<CutArc> cutArcs = new HashSet<>();
   private final SearchGraph graph;
+  private final SearchGraph reverseGraph;
   private final boolean hasZeroArcs;
 
   JoinedCores(List<BuiltPart> groups, DistanceLayout layout, boolean directed) {
@@ -64,19 +70,25 @@ final class JoinedCores {
         addArcs(group, core.orientArcs(true), tails, heads, weights);
       }
     }
-    graph =
-        SearchGraph.build(
-            new CellLayout(0, 0, vertexCount, vertexCount, new int[0], new long[0]),
-            true,
-            tails.toIntArray(),
-            heads.toIntArray(),
-            weights.toLongArray(),
-            layout.getWordCount());
+    graph = buildGraph(vertexCount, tails, heads, weights);
+    reverseGraph =
+        directed ? buildGraph(vertexCount, /* tails= */ heads, /* heads= */ tails, weights) : graph;
     boolean foundZeroArc = false;
     for (int vertex = 0; vertex < vertexCount && !foundZeroArc; vertex++) {
       foundZeroArc = !listZeroHeads(vertex).isEmpty();
     }
     hasZeroArcs = foundZeroArc;
+  }
+
+  private SearchGraph buildGraph(
+      int vertexCount, IntArrayList tails, IntArrayList heads, LongArrayList weights) {
+    return SearchGraph.build(
+        new CellLayout(0, 0, vertexCount, vertexCount, new int[0], new long[0]),
+        true,
+        tails.toIntArray(),
+        heads.toIntArray(),
+        weights.toLongArray(),
+        layout.getWordCount());
   }
 
   private static long[] listTerminalKeys(List<BuiltPart> groups) {
@@ -214,23 +226,64 @@ final class JoinedCores {
     return heads;
   }
 
+  int countGroups() {
+    return coreLayouts.size();
+  }
+
   /** Returns the rows of {@code group}: its core's vertices and mirrors. */
   int countRows(int group) {
     return coreLayouts.get(group).getFirstGhost();
   }
 
-  /** Returns the terminals' distances, given those of the rows of each group. */
-  long[] gatherTerminals(List<long[]> groupDistances) {
-    long[] distances = layout.createDistances(terminalKeys.length);
+  /** Returns the distance of each vertex, given those of the rows of each group. */
+  long[] gatherDistances(List<long[]> groupDistances) {
+    long[] distances = layout.createDistances(graph.layout.getLocalCount());
     for (int group = 0; group < groupDistances.size(); group++) {
       int[] vertices = vertexIndexes.get(group);
-      for (int row = 0; row < countRows(group); row++) {
-        if (vertices[row] < terminalKeys.length) {
-          layout.copyDistance(groupDistances.get(group), row, distances, vertices[row]);
-        }
+      for (int row = 0, rowCount = countRows(group); row < rowCount; row++) {
+        layout.copyDistance(groupDistances.get(group), row, distances, vertices[row]);
       }
     }
     return distances;
+  }
+
+  /**
+   * Returns whether any of the reachable {@code terminals} gets its distance from {@code exit} or
+   * from a strictly closer terminal. {@code distances} are the final ones of all vertices.
+   */
+  boolean isAnyDerived(BitSet terminals, long[] distances, Exit exit) {
+    long[] sum = new long[layout.getWordCount()];
+    BitSet reached = (BitSet) terminals.clone();
+    IntArrayList pending = IntArrayList.toList(terminals.stream());
+    while (!pending.isEmpty()) {
+      int head = pending.popInt();
+      for (int arc = reverseGraph.rowStarts[head]; arc < reverseGraph.rowStarts[head + 1]; arc++) {
+        int tail = reverseGraph.getTarget(arc);
+        long key = distances[tail * sum.length];
+        if (key == UNREACHABLE
+            || layout.add(key, reverseGraph.getWeight(arc)) > distances[head * sum.length]) {
+          continue;
+        }
+        reverseGraph.copyWeight(arc, sum);
+        layout.addDistances(distances, tail, sum, 0, sum, 0);
+        if (layout.compareDistances(sum, 0, distances, head) == 0) {
+          if (layout.compareDistances(distances, tail, sum, 0) < 0) {
+            return true;
+          }
+          if (!reached.get(tail)) {
+            reached.set(tail);
+            pending.add(tail);
+          }
+        }
+      }
+    }
+    return IntStream.range(0, exit.distances().length / sum.length)
+        .anyMatch(
+            row -> {
+              int vertex = vertexIndexes.get(exit.group())[row];
+              return reached.get(vertex)
+                  && layout.compareDistances(exit.distances(), row, distances, vertex) == 0;
+            });
   }
 
   /** A search from a source's exit and from all terminals, whose distances are given. */
@@ -244,9 +297,12 @@ final class JoinedCores {
     /** The vertices that get their distances from the exit or from a strictly closer terminal. */
     private final BitSet derived = new BitSet();
 
-    /** Returns false, and stops, if a path is shorter than a terminal's distance. */
-    boolean confirmDistances(long[] terminalDistances, Exit exit) {
-      System.arraycopy(terminalDistances, 0, distances, 0, terminalDistances.length);
+    /**
+     * Takes the terminals' distances from the start of {@code givenDistances}. Returns false, and
+     * stops, if a path is shorter than one of them.
+     */
+    boolean confirmDistances(long[] givenDistances, Exit exit) {
+      System.arraycopy(givenDistances, 0, distances, 0, terminalKeys.length * sum.length);
       for (int row = 0; row * sum.length < exit.distances().length; row++) {
         layout.copyDistance(exit.distances(), row, sum, 0);
         if (sum[0] != UNREACHABLE && !offerSum(vertexIndexes.get(exit.group())[row], true)) {
@@ -272,10 +328,24 @@ final class JoinedCores {
     private boolean scanArcs(int tail) {
       int wordCount = sum.length;
       long key = distances[tail * wordCount];
+      if (graph.isPacked() && key <= MAX_PACKED_KEY) {
+        return scanPackedArcs(tail, key);
+      }
       for (int arc = graph.rowStarts[tail], end = graph.rowStarts[tail + 1]; arc < end; arc++) {
         int head = graph.getTarget(arc);
         if (layout.add(key, graph.getWeight(arc)) <= distances[head * wordCount]
             && !relaxArc(tail, arc, head)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private boolean scanPackedArcs(int tail, long key) {
+      long[] arcs = graph.weights;
+      for (int arc = graph.rowStarts[tail], end = graph.rowStarts[tail + 1]; arc < end; arc++) {
+        int head = (int) arcs[arc];
+        if (key + (arcs[arc] >>> Integer.SIZE) <= distances[head] && !relaxArc(tail, arc, head)) {
           return false;
         }
       }
@@ -310,9 +380,15 @@ final class JoinedCores {
       return true;
     }
 
-    /** Returns the terminals that get their distances from the exit or a strictly closer one. */
-    BitSet listDerivedTerminals() {
-      return derived.get(0, terminalKeys.length);
+    /** Returns the reachable terminals that are not {@link #derived}. */
+    BitSet listEntryTerminals() {
+      BitSet entries = new BitSet();
+      for (int terminal = derived.nextClearBit(0);
+          terminal < terminalKeys.length;
+          terminal = derived.nextClearBit(terminal + 1)) {
+        entries.set(terminal, distances[terminal * sum.length] != UNREACHABLE);
+      }
+      return entries;
     }
 
     /** Returns the distances of the rows of {@code group}. */

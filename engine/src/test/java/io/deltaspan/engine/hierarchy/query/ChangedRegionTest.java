@@ -46,6 +46,10 @@ class ChangedRegionTest {
       return CHANGED_CELLS.stream().map(this::readCell).toList();
     }
 
+    JoinedCores joinChangedCells() {
+      return new JoinedCores(listChangedCells(), LAYOUT, graph.directed());
+    }
+
     private BuiltPart readCell(int cell) {
       CellArcs arcs = CellArcs.read(SnapshotReader.open(snapshot.parts()), cell, Direction.FORWARD);
       return new BuiltPart(
@@ -147,11 +151,7 @@ class ChangedRegionTest {
 
   private void verifySources(Version earlier, Version current, boolean hasNoTies) {
     ChangedRegion region =
-        new ChangedRegion(
-            earlier.listChangedCells(),
-            current.listChangedCells(),
-            LAYOUT,
-            earlier.graph().directed());
+        new ChangedRegion(earlier.joinChangedCells(), current.joinChangedCells());
     for (int source = 0; source < VERTEX_COUNT; source++) {
       long[] before = new SequentialDijkstra(earlier.graph()).computeDistances(source);
       long[] after = new SequentialDijkstra(current.graph()).computeDistances(source);
