@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class AffectedSourcesTest {
   private static final int NODE_COUNT = 5;
+  private static final int LARGE_NODE_COUNT = 70;
   private static final int STORED_LEVEL = 1;
 
   private static Run runBatch(
@@ -110,6 +111,12 @@ class AffectedSourcesTest {
 
     assertThat(run.scannedArcCount()).isZero();
     jobs.verifyStoredBatch(scenario.sourceIds, run.cellParts(), run.output());
+
+    // A large cluster hedges the checks, whose first owner is the last node.
+    scenario.stalledNodeId = LARGE_NODE_COUNT - 1;
+    IndexedBatchPlan plan = scenario.planBatch(jobs, 100, STORED_LEVEL).withPackedCells(true);
+    Run hedged = scenario.runBatch(jobs, new Caches(), LARGE_NODE_COUNT, plan, reference);
+    assertThat(hedged.parts()).containsExactlyElementsOf(run.parts());
   }
 
   /** Blocks of 16 sources are searched as lanes. */

@@ -92,6 +92,9 @@ final class WhatIfScenario {
   /** All calls to this node fail; -1 for none. */
   int unreachableNodeId = -1;
 
+  /** This node never runs work with the urgency of the top graph; -1 for none. */
+  int stalledNodeId = -1;
+
   WhatIfScenario(Variant variant) {
     random = new SplittableRandom(variant.name().hashCode());
     budgetBytes = DerivedIndexTest.getThreeLevelBudget(variant);
@@ -186,10 +189,17 @@ final class WhatIfScenario {
         Proxy.newProxyInstance(
             StageNode.class.getClassLoader(),
             new Class<?>[] {StageNode.class},
-            (_, method, arguments) ->
-                method.getName().startsWith("callNode") && arguments[0].equals(unreachableNodeId)
-                    ? CompletableFuture.failedFuture(new IOException("the node is unreachable"))
-                    : method.invoke(node, arguments));
+            (_, method, arguments) -> {
+              if (node.getNodeId() == stalledNodeId
+                  && method.getName().equals("submitWork")
+                  && arguments[0].equals(base.countLevels() + 2)) {
+                return new CompletableFuture<>();
+              }
+              return method.getName().startsWith("callNode")
+                      && arguments[0].equals(unreachableNodeId)
+                  ? CompletableFuture.failedFuture(new IOException("the node is unreachable"))
+                  : method.invoke(node, arguments);
+            });
   }
 
   private static PartSource openIndex(IndexedJobs jobs, Caches caches, int nodeId) {

@@ -118,7 +118,7 @@ public final class OutboundConnection extends Connection {
     network.removeConnection(route, this);
   }
 
-  private boolean hasUndeliveredMessages() {
+  boolean hasUndeliveredMessages() {
     return sendQueue.getQueuedBytes() > 0 || sendQueue.getStartedCount() > acknowledgedCount;
   }
 

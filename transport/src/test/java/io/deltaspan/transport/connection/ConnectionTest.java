@@ -9,6 +9,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,28 @@ class ConnectionTest {
     channel.pipeline().addLast(new InboundConnection(network, channel.eventLoop()));
     channel.pipeline().fireChannelActive().fireExceptionCaught(new UndescribedError());
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  /** The timeout scale puts the first tick, which would acknowledge too, after the test. */
+  @Test
+  void acknowledgesARequestWithItsResponse() {
+    ClusterCredentials credentials = ClusterCredentials.generate();
+    CompletableFuture<Boolean> isUnacknowledged = new CompletableFuture<>();
+    Message response = new Message(Message.Type.RESPONSE, 1, Message.EMPTY);
+    Network.Receiver responder = (connection, _) -> connection.sendMessage(response);
+    Network.Receiver observer =
+        (connection, _) ->
+            isUnacknowledged.complete(((OutboundConnection) connection).hasUndeliveredMessages());
+    try (Network callee = new Network(credentials, false, 1, 1000, responder);
+        Network caller = new Network(credentials, false, 1, 1000, observer)) {
+      callee.listen("127.0.0.1:0", "127.0.0.1:0");
+      caller
+          .acquireConnection(
+              new Network.Route(callee.getAddress(), Network.TrafficClass.CONTROL),
+              isUnacknowledged::completeExceptionally)
+          .sendMessage(new Message(Message.Type.REQUEST, 1, Message.EMPTY));
+      assertThat(isUnacknowledged.join()).isFalse();
+    }
   }
 
   @Test
