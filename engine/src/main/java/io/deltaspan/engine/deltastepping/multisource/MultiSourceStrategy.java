@@ -10,12 +10,12 @@ import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.strategy.SearchMethod;
 import io.deltaspan.engine.strategy.SearchProblem;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
-import it.unimi.dsi.fastutil.ints.IntList;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,8 +29,17 @@ public final class MultiSourceStrategy extends PlainStrategy {
   /** With more scans per arc than this share of the lanes, separate searches are faster. */
   private static final double MAX_SCANS_PER_LANE = 0.6;
 
-  private record CacheKey(int rank, int workerCount, IntList rankOfCell)
-      implements PartSource.DerivedKey<MultiSourceGraph> {}
+  /**
+   * Nodes' speeds change the cells' assignment between most batches. A cached graph of an earlier
+   * assignment is built again only if a worker has more than this many times its new share.
+   */
+  private static final double MAX_CACHED_OVERLOAD = 1.4;
+
+  private record CacheKey(int rank, int workerCount)
+      implements PartSource.DerivedKey<CachedGraph> {}
+
+  /** {@code buildId} is random, and equal on the workers that have built their graphs together. */
+  private record CachedGraph(long buildId, MultiSourceGraph graph) {}
 
   @Override
   public SearchMethod getMethod() {
@@ -69,16 +78,32 @@ public final class MultiSourceStrategy extends PlainStrategy {
    */
   private static Optional<MultiSourceGraph> loadGraph(Worker worker, AssignedSnapshot snapshot) {
     Exchange exchange = worker.getExchange();
-    CacheKey key =
-        new CacheKey(
-            exchange.getRank(), exchange.getWorkerCount(), IntList.of(snapshot.rankOfCell()));
-    MultiSourceGraph cached = snapshot.parts().findDerived(key);
-    if (Reductions.minValue(exchange, cached == null ? 0 : 1) > 0) {
-      return Optional.of(Objects.requireNonNull(cached));
+    CacheKey key = new CacheKey(exchange.getRank(), exchange.getWorkerCount());
+    CachedGraph cached = snapshot.parts().findDerived(key);
+    int[] vertexCounts = snapshot.layout().cellVertexCounts();
+    long assignedCount =
+        Arrays.stream(snapshot.getCellsOfRank(exchange.getRank()))
+            .mapToLong(cell -> vertexCounts[cell])
+            .sum();
+    long cachedId =
+        cached != null
+                && cached.graph().getLayouts().stream().mapToLong(CellLayout::ownedCount).sum()
+                    <= MAX_CACHED_OVERLOAD * (double) assignedCount
+            ? cached.buildId()
+            : 0;
+    long newId = exchange.getRank() == 0 ? new SecureRandom().nextLong(1, Long.MAX_VALUE) : 0;
+    long[] maxima =
+        exchange.allReduce(new long[] {cachedId, -cachedId, newId}, Exchange.Reducer.MAX);
+    if (maxima[0] > 0 && maxima[0] == -maxima[1]) {
+      return Optional.of(Objects.requireNonNull(cached).graph());
     }
     Optional<MultiSourceGraph> graph =
         MultiSourceGraph.buildForSnapshot(exchange, snapshot, worker.getMemoryBudgetBytes());
-    graph.ifPresent(built -> snapshot.parts().putDerived(key, built, built.getMemoryBytes()));
+    graph.ifPresent(
+        built ->
+            snapshot
+                .parts()
+                .putDerived(key, new CachedGraph(maxima[2], built), built.getMemoryBytes()));
     return graph;
   }
 

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +65,66 @@ class MultiSourceBatchTest {
     assertThat(batch.listPartIds().stream().mapToLong(id -> batch.readPart(id).length).sum())
         .isLessThan(workerCount * budgetBytes / 2);
     TestJobs.verifyBatch(oracle, snapshot, sourceIds, batch, output);
+  }
+
+  /**
+   * Each worker has a cache of its own. A graph is built if its cells are read. The first change
+   * moves one cell, the second takes half of a worker's cells, and then a cache is replaced by one
+   * of another build.
+   */
+  @Test
+  void reusesTheGraphOfAnEarlierAssignmentUnlessItOverloadsAWorker() {
+    GraphGenerator generator = GraphGenerator.create("transport", 13, 3);
+    TestGraph graph = TestJobs.generateGraph(generator);
+    TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(0, 300));
+    int[] even = snapshot.assignCells(2).rankOfCell();
+    int[] moved = even.clone();
+    moved[0] = 1;
+    int[] uneven = IntStream.range(0, even.length).map(cell -> Math.min(1, cell % 4)).toArray();
+    List<MemoryArtifact> caches = List.of(copyParts(snapshot), copyParts(snapshot));
+    List<MemoryArtifact> others = List.of(copyParts(snapshot), copyParts(snapshot));
+
+    assertThat(verifyAssignment(graph, snapshot, even, caches)).isTrue();
+    assertThat(verifyAssignment(graph, snapshot, moved, caches)).isFalse();
+    assertThat(verifyAssignment(graph, snapshot, uneven, caches)).isTrue();
+    assertThat(verifyAssignment(graph, snapshot, moved, others)).isTrue();
+    assertThat(verifyAssignment(graph, snapshot, even, List.of(caches.get(0), others.get(1))))
+        .isTrue();
+    assertThat(verifyAssignment(graph, snapshot, even, List.of(caches.get(0), copyParts(snapshot))))
+        .isTrue();
+  }
+
+  private static MemoryArtifact copyParts(TestSnapshot snapshot) {
+    MemoryArtifact copy = new MemoryArtifact();
+    snapshot.parts().listPartIds().forEach(id -> copy.writePart(id, snapshot.parts().readPart(id)));
+    return copy;
+  }
+
+  /** Returns whether the batch has read the snapshot. Its budget holds no copy of the graph. */
+  private static boolean verifyAssignment(
+      TestGraph graph, TestSnapshot snapshot, int[] rankOfCell, List<MemoryArtifact> caches) {
+    long[] sourceIds = graph.drawVertexIds(16, new SplittableRandom(1));
+    SourceBatchRequest request =
+        new SourceBatchRequest(TestJobs.findAddresses(snapshot, sourceIds), 0, null, 0);
+    MemoryArtifact batch = new MemoryArtifact();
+    SourceBatchOutput output =
+        TestWorkers.runWorkers(
+                caches.size(),
+                1,
+                160 * snapshot.layout().vertexCount(),
+                batch,
+                worker -> {
+                  MemoryArtifact parts = caches.get(worker.getExchange().getRank());
+                  AssignedSnapshot assigned =
+                      new AssignedSnapshot(snapshot.layout(), parts, rankOfCell);
+                  return new MultiSourceStrategy()
+                      .runBatch(worker, TestJobs.createInput(assigned), request)
+                      .orElseThrow();
+                })
+            .getFirst();
+    assertThat(output.sources()).hasSameSizeAs(sourceIds);
+    TestJobs.verifyBatch(new SequentialDijkstra(graph), snapshot, sourceIds, batch, output);
+    return caches.stream().mapToInt(cache -> cache.takeReadBytes().size()).sum() > 0;
   }
 
   /** These lanes scan an arc more often than predicted, which must not count as more sources. */

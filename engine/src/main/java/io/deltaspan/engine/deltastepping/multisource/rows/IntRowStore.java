@@ -104,10 +104,52 @@ sealed class IntRowStore extends NarrowRowStore<int[]> permits HalfRowStore {
   /** An improved row that the loop has not passed yet needs no further scan. */
   @Override
   public long relaxGroup(GroupArcs arcs, int firstRow, long rows, long lanes, RelaxationList list) {
-    int[] lanesOfRows = values;
+    int first = findIndex(firstRow);
+    long pendingRows = 0;
+    long startCount = innerArcCount;
+    for (int lane = 0; lane < wordStride; lane += LENGTH + secondOffset) {
+      // The columns of a row count as one scan.
+      innerArcCount = startCount;
+      pendingRows |=
+          secondOffset == 0
+              ? relaxSingleVectors(arcs, firstRow, first, rows)
+              : relaxVectorPairs(arcs, firstRow, first + lane, rows);
+    }
+    return pendingRows;
+  }
+
+  private long relaxSingleVectors(GroupArcs arcs, int firstRow, int groupIndex, long rows) {
+    int[] lanes = values;
     int[] starts = arcs.starts;
     int[] innerArcs = arcs.arcs;
-    int first = findIndex(firstRow);
+    long pendingRows = rows;
+    int arcCount = 0;
+    for (long rest = rows; rest != 0; rest &= rest - 1) {
+      int offset = Long.numberOfTrailingZeros(rest);
+      int from = starts[firstRow + offset];
+      int to = starts[firstRow + offset + 1];
+      arcCount += to - from;
+      pendingRows &= ~(1L << offset);
+      IntVector tail = fromArray(SPECIES, lanes, groupIndex + offset * LENGTH);
+      IntVector headroom = broadcast(SPECIES, SATURATION).sub(tail).max(0);
+      for (int position = from; position < to; position++) {
+        int arc = innerArcs[position];
+        int index = groupIndex + (arc & (GROUP_LENGTH - 1)) * LENGTH;
+        IntVector head = fromArray(SPECIES, lanes, index);
+        IntVector sum = broadcast(SPECIES, arc >>> GROUP_BITS).lanewise(MIN, headroom).add(tail);
+        sum.lanewise(MIN, head).intoArray(lanes, index);
+        pendingRows |= -sum.compare(LT, head).toLong() >>> 63 << arc;
+      }
+    }
+    innerArcCount += arcCount;
+    return pendingRows;
+  }
+
+  /** Two vectors share each arc's decoding, its test for an improvement, and the loop's exit. */
+  private long relaxVectorPairs(GroupArcs arcs, int firstRow, int groupIndex, long rows) {
+    int[] lanes = values;
+    int[] starts = arcs.starts;
+    int[] innerArcs = arcs.arcs;
     int stride = rowStride;
     long pendingRows = rows;
     int arcCount = 0;
@@ -117,20 +159,24 @@ sealed class IntRowStore extends NarrowRowStore<int[]> permits HalfRowStore {
       int to = starts[firstRow + offset + 1];
       arcCount += to - from;
       pendingRows &= ~(1L << offset);
-      int index = first;
-      do {
-        IntVector tail = fromArray(SPECIES, lanesOfRows, index + offset * stride);
-        IntVector headroom = broadcast(SPECIES, SATURATION).sub(tail).max(0);
-        for (int position = from; position < to; position++) {
-          int arc = innerArcs[position];
-          int headIndex = index + (arc & (GROUP_LENGTH - 1)) * stride;
-          IntVector head = fromArray(SPECIES, lanesOfRows, headIndex);
-          IntVector sum = broadcast(SPECIES, arc >>> GROUP_BITS).lanewise(MIN, headroom).add(tail);
-          sum.lanewise(MIN, head).intoArray(lanesOfRows, headIndex);
-          pendingRows |= -sum.compare(LT, head).toLong() >>> 63 << arc;
-        }
-        index += LENGTH;
-      } while (index < first + stride);
+      IntVector leftTail = fromArray(SPECIES, lanes, groupIndex + offset * stride);
+      IntVector rightTail = fromArray(SPECIES, lanes, groupIndex + offset * stride + LENGTH);
+      IntVector leftHeadroom = broadcast(SPECIES, SATURATION).sub(leftTail).max(0);
+      IntVector rightHeadroom = broadcast(SPECIES, SATURATION).sub(rightTail).max(0);
+      for (int position = from; position < to; position++) {
+        int arc = innerArcs[position];
+        int index = groupIndex + (arc & (GROUP_LENGTH - 1)) * stride;
+        IntVector weight = broadcast(SPECIES, arc >>> GROUP_BITS);
+        IntVector leftHead = fromArray(SPECIES, lanes, index);
+        IntVector rightHead = fromArray(SPECIES, lanes, index + LENGTH);
+        IntVector leftSum = weight.lanewise(MIN, leftHeadroom).add(leftTail);
+        IntVector rightSum = weight.lanewise(MIN, rightHeadroom).add(rightTail);
+        leftSum.lanewise(MIN, leftHead).intoArray(lanes, index);
+        rightSum.lanewise(MIN, rightHead).intoArray(lanes, index + LENGTH);
+        VectorMask<Integer> improved =
+            leftSum.compare(LT, leftHead).or(rightSum.compare(LT, rightHead));
+        pendingRows |= -improved.toLong() >>> 63 << arc;
+      }
     }
     innerArcCount += arcCount;
     return pendingRows;
