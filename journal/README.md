@@ -90,6 +90,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Two views of a cell, and what relies on the weight order](cell-views.md)
 - [The depot run as tasks over a dataflow](depot-dataflow.md)
 - [Its critical path](critical-path.md)
+- [Its tail on 400 machines](dataflow-tail.md)
 - [Heartbeats, and timeouts that follow the load](heartbeats.md)
 - [Reusing a base's sweeps](sweep-reuse.md)
 - [What-ifs under load](what-if-load.md)

@@ -8,7 +8,6 @@ import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.hierarchy.GridGraphs;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.IndexedJobs;
-import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.testing.SequentialDijkstra;
@@ -35,9 +34,9 @@ import java.util.stream.IntStream;
  * Models a warm run of 500 sources on 400 nodes of two cores (journal/dataflow-tail.md). The real
  * dataflow runs on a small grid with the cells and groups of {@code transport-31}. Each step sleeps
  * for its mean time at full size, and each link for the full-size bytes, both times {@link
- * #DILATION}. An argument is one run: {@code all}, or the mechanisms to omit among {@code
- * immediate}, {@code urgency} and {@code standby}; {@code stall} delays one sweep of the last
- * level.
+ * #DILATION}. An argument is one run, {@code SEED:OPTIONS}. The options {@code immediate}, {@code
+ * urgency} and {@code standby} omit those mechanisms, and {@code stall} delays one sweep of the
+ * last level.
  */
 final class DataflowBenchmark {
   private static final int NODE_COUNT = 400;
@@ -112,7 +111,7 @@ final class DataflowBenchmark {
       }
       for (String argument : arguments) {
         DataflowBenchmark run =
-            new DataflowBenchmark(argument, summary, Long.parseLong(argument.split(":")[0]));
+            new DataflowBenchmark(argument, summary, Long.parseLong(argument.split(":", -1)[0]));
         SourceBatchOutput output = stage.runBatch(plan, id -> run.new ModelNode(stage, id));
         TestJobs.verifyTotals(graph.weightFormat(), output.sources().getFirst(), expected);
         run.printResults();
@@ -231,8 +230,8 @@ final class DataflowBenchmark {
     @Override
     public CompletableFuture<byte[]> callNode(int nodeId, byte[] request, Duration timeout) {
       ByteReader input = new ByteReader(request);
-      Key key = Key.unpack(input.getLong());
-      boolean isRows = key.level() >= 0 && key.output() != Key.EXIT;
+      LevelDataflow.Key key = LevelDataflow.Key.unpack(input.getLong());
+      boolean isRows = key.level() >= 0 && key.output() != LevelDataflow.Key.EXIT;
       String kind = isRows ? "rows from " + (key.level() + 1) : "other";
       boolean isHeartbeat = input.getInt() < 0;
       counters.merge(isHeartbeat ? "heartbeats" : "requests", 1L, Long::sum);
@@ -258,7 +257,7 @@ final class DataflowBenchmark {
     }
 
     /** The stored columns count as nothing. */
-    private double estimateBytes(Key key) {
+    private double estimateBytes(LevelDataflow.Key key) {
       int level = key.level();
       int memberCount =
           level == 0 ? CELL_COUNT : summary.levels.get(level - 1).groups().countGroups();

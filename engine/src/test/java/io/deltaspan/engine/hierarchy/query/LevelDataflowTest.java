@@ -27,7 +27,7 @@ class LevelDataflowTest {
   private static final int CELL_COUNT = 280;
   private static final int LEVEL_COUNT = 2;
 
-  private enum Fault {
+  enum Fault {
     /** The node answers its heartbeats, but computes no exit and no block of a group. */
     STALLED,
     /** Calls to the node fail. */
