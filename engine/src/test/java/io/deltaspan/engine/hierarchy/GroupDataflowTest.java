@@ -35,7 +35,7 @@ class GroupDataflowTest {
   /** Returns the result that replaces a call of a {@link StageNode}, or null to pass it on. */
   @FunctionalInterface
   private interface Interceptor {
-    Object interceptCall(int nodeId, String methodName, Object[] arguments);
+    CompletableFuture<?> interceptCall(int nodeId, String methodName, Object[] arguments);
   }
 
   /** An index, and a snapshot in which every cell differs from that of the index. */
@@ -71,10 +71,11 @@ class GroupDataflowTest {
             StageNode.class.getClassLoader(),
             new Class<?>[] {StageNode.class},
             (_, method, arguments) -> {
+              if (method.getName().equals("getTimeoutScale")) {
+                return TIMEOUT_SCALE;
+              }
               Object result =
-                  method.getName().equals("getTimeoutScale")
-                      ? Integer.valueOf(TIMEOUT_SCALE)
-                      : interceptor.interceptCall(node.getNodeId(), method.getName(), arguments);
+                  interceptor.interceptCall(node.getNodeId(), method.getName(), arguments);
               return result != null ? result : method.invoke(node, arguments);
             });
   }
