@@ -93,7 +93,10 @@ public final class EntryCompiler implements EntrySource {
       WeakReference<EntryCompiler> reference = new WeakReference<>(this);
       node.submitIdleWork(
           2 * program.getMemoryBytes(),
-          () -> reference.get() instanceof EntryCompiler compiler && compiler.runStep());
+          () -> {
+            EntryCompiler compiler = reference.get();
+            return compiler != null && compiler.runStep();
+          });
     }
   }
 

@@ -2,7 +2,7 @@ package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.common.Hashing;
 import io.deltaspan.engine.hierarchy.PartBroadcast;
-import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
+import io.deltaspan.engine.hierarchy.query.LevelDataflow.ValueKey;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.runtime.ValueFetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -46,7 +46,7 @@ final class ChunkValues {
   private final IntFunction<int[]> receiverFunction;
   private final Map<Integer, IntArrayList> receiverIdsByPart = new ConcurrentHashMap<>();
   private final Semaphore reads = new Semaphore(MAX_READ_COUNT);
-  private final FutureCache<Key, byte[]> relayedChunks = new FutureCache<>();
+  private final FutureCache<ValueKey, byte[]> relayedChunks = new FutureCache<>();
 
   /** {@code receiverFunction} lists the distinct receivers of a part, the same on all nodes. */
   ChunkValues(
@@ -65,14 +65,14 @@ final class ChunkValues {
   PartBroadcast getBroadcast() {
     return new PartBroadcast(
         (part, chunk) -> {
-          Key key = createOwnKey(part, chunk);
+          ValueKey key = createOwnKey(part, chunk);
           boolean hasChildren = key.source() % RADIX == findRoot(key) % RADIX;
           return hasChildren ? relayedChunks.getFuture(key, this::fetchChunk) : fetchChunk(key);
         });
   }
 
   /** Only the requester calls this. */
-  int[] listOwnerIds(Key key) {
+  int[] listOwnerIds(ValueKey key) {
     IntArrayList receiverIds = getReceiverIds(key.group());
     IntArrayList ownerIds = new IntArrayList();
     int index = key.source();
@@ -92,18 +92,18 @@ final class ChunkValues {
     return ownerIds.toIntArray();
   }
 
-  CompletableFuture<byte[]> computeValue(Key key) {
-    Key ownKey = createOwnKey(key.group(), key.output());
+  CompletableFuture<byte[]> computeValue(ValueKey key) {
+    ValueKey ownKey = createOwnKey(key.group(), key.output());
     return key.equals(ownKey)
         ? CompletableFuture.supplyAsync(() -> readChunk(key), Thread::startVirtualThread)
         : relayedChunks.getFuture(ownKey, this::fetchChunk);
   }
 
   /** A node that is no receiver has the index after the last one. */
-  private Key createOwnKey(int part, int chunk) {
+  private ValueKey createOwnKey(int part, int chunk) {
     IntArrayList receiverIds = getReceiverIds(part);
     int index = receiverIds.indexOf(nodeId);
-    return new Key(level, part, index >= 0 ? index : receiverIds.size(), chunk);
+    return new ValueKey(level, part, index >= 0 ? index : receiverIds.size(), chunk);
   }
 
   private IntArrayList getReceiverIds(int part) {
@@ -111,17 +111,17 @@ final class ChunkValues {
         part, _ -> IntArrayList.wrap(receiverFunction.apply(part)));
   }
 
-  private int findRoot(Key key) {
+  private int findRoot(ValueKey key) {
     int rootCount = Math.min(MAX_ROOT_COUNT, getReceiverIds(key.group()).size());
     return (Hashing.selectBucket(key.group(), rootCount) + key.output() / CHUNKS_PER_ROOT)
         % rootCount;
   }
 
-  private CompletableFuture<byte[]> fetchChunk(Key key) {
+  private CompletableFuture<byte[]> fetchChunk(ValueKey key) {
     return fetcher.fetchValue(key.pack());
   }
 
-  private byte[] readChunk(Key key) {
+  private byte[] readChunk(ValueKey key) {
     reads.acquireUninterruptibly();
     try {
       return PartBroadcast.readChunk(indexParts, key.group(), key.output());

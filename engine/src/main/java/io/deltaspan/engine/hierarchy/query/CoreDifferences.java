@@ -1,7 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.hierarchy.GroupIndex;
-import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
+import io.deltaspan.engine.hierarchy.query.LevelDataflow.ValueKey;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
@@ -27,7 +27,7 @@ record CoreDifferences(
    * if the reference has the same. {@code rows} has those of all sources that do not name the
    * reference.
    */
-  CompletableFuture<byte[]> computeCores(Key key, InputRows rows) {
+  CompletableFuture<byte[]> computeCores(ValueKey key, InputRows rows) {
     int level = key.level();
     int from = key.source();
     int to = from + rows.sourceCount();

@@ -5,7 +5,7 @@ import static io.deltaspan.engine.hierarchy.query.BlockRows.NO_BASELINE;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.query.BatchSweeper.Storage;
 import io.deltaspan.engine.hierarchy.query.BatchSweeper.StoredSweep;
-import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
+import io.deltaspan.engine.hierarchy.query.LevelDataflow.ValueKey;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.result.SourceBatchPart.ColumnReference;
@@ -45,8 +45,8 @@ final class DifferenceBlocks {
   private final ReferenceRows reference;
   private final byte[] unchangedRows;
   private final LongAdder sweptArcCount = new LongAdder();
-  private final FutureCache<Key, Block> blocks = new FutureCache<>();
-  private final FutureCache<Key, byte[]> columns = new FutureCache<>();
+  private final FutureCache<ValueKey, Block> blocks = new FutureCache<>();
+  private final FutureCache<ValueKey, byte[]> columns = new FutureCache<>();
 
   DifferenceBlocks(
       StageNode node,
@@ -65,15 +65,15 @@ final class DifferenceBlocks {
   }
 
   /** Returns a member's encoded rows, or the block's stored columns. */
-  CompletableFuture<byte[]> computeValue(Key key) {
-    Key blockKey = new Key(key.level(), key.group(), key.source(), 0);
+  CompletableFuture<byte[]> computeValue(ValueKey key) {
+    ValueKey blockKey = new ValueKey(key.level(), key.group(), key.source(), 0);
     CompletableFuture<Block> block = blocks.getFuture(blockKey, this::computeBlock);
     return key.output() < dataflow.countMembers(key.level(), key.group())
         ? block.thenApply(done -> done.memberRows().get(key.output()))
         : columns.getFuture(blockKey, _ -> computeColumns(blockKey, block));
   }
 
-  private CompletableFuture<Block> computeBlock(Key key) {
+  private CompletableFuture<Block> computeBlock(ValueKey key) {
     int from = key.source();
     int to = dataflow.findEnd(key);
     CompletableFuture<InputRows> rows =
@@ -108,14 +108,14 @@ final class DifferenceBlocks {
   }
 
   /** Returns the sources of a block that must be swept. */
-  private int[] listSources(Key key, InputRows rows) {
+  private int[] listSources(ValueKey key, InputRows rows) {
     return reference.isShared(key.level(), key.group())
         ? rows.listSourcesOutside(reference.getId())
         : IntStream.range(0, rows.sourceCount()).toArray();
   }
 
   private Block sweepBlock(
-      Key key,
+      ValueKey key,
       GroupIndex group,
       InputRows rows,
       List<UpwardSearch> seeds,
@@ -149,7 +149,7 @@ final class DifferenceBlocks {
     return new Block(memberRows, sources, swept.seedPart(), isRoot(key) ? rows : null);
   }
 
-  private CompletableFuture<byte[]> computeColumns(Key key, CompletableFuture<Block> block) {
+  private CompletableFuture<byte[]> computeColumns(ValueKey key, CompletableFuture<Block> block) {
     CompletableFuture<List<ColumnReference>> earlier =
         reference.isShared(key.level(), key.group())
             ? reference.fetchSeedColumns(key)
@@ -175,7 +175,7 @@ final class DifferenceBlocks {
     return SourceBatchPart.joinColumns(new byte[0], joined, new byte[0]);
   }
 
-  private boolean isRoot(Key key) {
+  private boolean isRoot(ValueKey key) {
     return levels.selectStorage(key.level(), key.group()) == Storage.CORE_AND_SEEDS;
   }
 

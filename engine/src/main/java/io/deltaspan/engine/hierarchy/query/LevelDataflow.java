@@ -85,15 +85,15 @@ final class LevelDataflow implements ValueFetcher.Values {
    * @param output {@link #EXIT}, or the index of a block's output: a member, or the last one
    * @param needsBaseline whether a member's rows must include their baseline
    */
-  record Key(int level, int group, int source, int output, boolean needsBaseline) {
+  record ValueKey(int level, int group, int source, int output, boolean needsBaseline) {
     static final int EXIT = -1;
 
-    Key(int level, int group, int source, int output) {
+    ValueKey(int level, int group, int source, int output) {
       this(level, group, source, output, false);
     }
 
-    static Key unpack(long bits) {
-      return new Key(
+    static ValueKey unpack(long bits) {
+      return new ValueKey(
           (int) (bits >> 58),
           (int) (bits >>> 35) & 0x7fffff,
           (int) (bits >>> 23) & 0xfff,
@@ -135,12 +135,12 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final LongAdder sweptArcCount = new LongAdder();
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
   private final Map<Integer, Reference<GroupIndex>> loadedGroups = new ConcurrentHashMap<>();
-  private final FutureCache<Key, UpwardSearch> searches = new FutureCache<>();
+  private final FutureCache<ValueKey, UpwardSearch> searches = new FutureCache<>();
   private final FutureCache<Integer, Map<Integer, UpwardSearch>> cellSearches = new FutureCache<>();
-  private final FutureCache<Key, GroupBlock> blocks = new FutureCache<>();
+  private final FutureCache<ValueKey, GroupBlock> blocks = new FutureCache<>();
 
   /** The critical exits and blocks whose input values have arrived. */
-  private final Set<Key> runnableKeys = ConcurrentHashMap.newKeySet();
+  private final Set<ValueKey> runnableKeys = ConcurrentHashMap.newKeySet();
 
   /** The values of a level are critical if they are at most this many. */
   private final int maxCriticalCount;
@@ -148,7 +148,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final boolean hedgesTop;
 
   /** The values that are requested in chunks, and that no block holds. */
-  private final FutureCache<Key, byte[]> encodings = new FutureCache<>();
+  private final FutureCache<ValueKey, byte[]> encodings = new FutureCache<>();
 
   LevelDataflow(
       StageNode node,
@@ -266,7 +266,7 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   /** Returns the rows of a cell or group, without the baselines that their producers omit. */
   private CompletableFuture<InputRows> pullRows(int level, int group, int from, int to) {
-    Key parent = findParentKey(level, group, from, false);
+    ValueKey parent = findParentKey(level, group, from, false);
     if (parent.level() == topLevel && top.searchesOnlyAffected()) {
       return top.fetchRows(parent.output(), from, to);
     }
@@ -280,14 +280,14 @@ final class LevelDataflow implements ValueFetcher.Values {
   /**
    * Returns the key of the rows of a cell or group, for the block that starts at {@code source}.
    */
-  private Key findParentKey(int level, int group, int source, boolean needsBaseline) {
+  private ValueKey findParentKey(int level, int group, int source, boolean needsBaseline) {
     int topMember = level == CELL_LEVEL ? -1 : summary.top.findMember(level, group);
     if (topMember >= 0) {
-      return new Key(topLevel, 0, source, topMember, needsBaseline);
+      return new ValueKey(topLevel, 0, source, topMember, needsBaseline);
     }
     int parent = getGroups(level + 1).findGroup(group);
     int member = group - getGroups(level + 1).firstMembers()[parent];
-    return new Key(level + 1, parent, source, member, needsBaseline);
+    return new ValueKey(level + 1, parent, source, member, needsBaseline);
   }
 
   /**
@@ -333,7 +333,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   }
 
   CompletableFuture<byte[]> fetchCellPart(int cell) {
-    return fetcher.fetchValue(new Key(CELL_LEVEL, cell, 0, 0).pack());
+    return fetcher.fetchValue(new ValueKey(CELL_LEVEL, cell, 0, 0).pack());
   }
 
   /** Returns the inputs of a cell or group for the sources of {@code rows}, from {@code from}. */
@@ -378,7 +378,7 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   @Override
   public int[] listOwnerIds(long packedKey) {
-    Key key = Key.unpack(packedKey);
+    ValueKey key = ValueKey.unpack(packedKey);
     if (key.level() == ChunkValues.PROGRAM_LEVEL) {
       return programs.listOwnerIds(key);
     }
@@ -388,7 +388,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     int homeCell = findHomeCell(key.level(), key.group(), key.source());
     if (key.level() <= 0) {
       // A what-if sweeps a cell five times as fast as another node would load its program.
-      return reference != null && key.output() != Key.EXIT
+      return reference != null && key.output() != ValueKey.EXIT
           ? node.listStableReplicaNodeIds(homeCell)
           : node.listReplicaNodeIds(homeCell);
     }
@@ -407,42 +407,42 @@ final class LevelDataflow implements ValueFetcher.Values {
     int group = partIndex - summary.levels.get(level).firstPart();
     int width = plan.blockWidths()[level];
     return IntStream.range(0, Math.ceilDiv(plan.sourceAddresses().length, width))
-        .map(block -> listOwnerIds(new Key(level, group, block * width, 0).pack())[0])
+        .map(block -> listOwnerIds(new ValueKey(level, group, block * width, 0).pack())[0])
         .distinct()
         .toArray();
   }
 
-  private int getWidth(Key key) {
+  private int getWidth(ValueKey key) {
     return plan.blockWidths()[key.level()];
   }
 
   /** Rows are large unless they are the differences of a what-if, or those of a few sources. */
   @Override
   public boolean isLarge(long packedKey) {
-    Key key = Key.unpack(packedKey);
+    ValueKey key = ValueKey.unpack(packedKey);
     return key.level() > CELL_LEVEL
-        && key.output() != Key.EXIT
+        && key.output() != ValueKey.EXIT
         && !plan.packsCells()
         && plan.sourceAddresses().length >= DistanceRows.BLOCK_WIDTH;
   }
 
   @Override
   public boolean isRunnable(long packedKey) {
-    Key key = Key.unpack(packedKey);
+    ValueKey key = ValueKey.unpack(packedKey);
     return TopBlocks.isCheck(key)
         || runnableKeys.contains(
-            new Key(key.level(), key.group(), key.source(), Math.min(key.output(), 0)));
+            new ValueKey(key.level(), key.group(), key.source(), Math.min(key.output(), 0)));
   }
 
   /** The exits and the blocks of the upper groups are few, and many cells wait for each. */
   @Override
   public boolean isCritical(long packedKey) {
-    Key key = Key.unpack(packedKey);
+    ValueKey key = ValueKey.unpack(packedKey);
     int sourceCount = plan.sourceAddresses().length;
     if (key.level() < CELL_LEVEL || key.level() == topLevel) {
       return maxCriticalCount > 0 && (TopBlocks.isCheck(key) || TopBlocks.isSingleSearch(key));
     }
-    if (key.output() == Key.EXIT) {
+    if (key.output() == ValueKey.EXIT) {
       return sourceCount <= maxCriticalCount;
     }
     return key.level() > CELL_LEVEL
@@ -452,7 +452,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   }
 
   /** Marks an exit or a block as runnable once {@code inputs} have arrived. */
-  void markRunnable(Key key, CompletableFuture<?> inputs) {
+  void markRunnable(ValueKey key, CompletableFuture<?> inputs) {
     if (isCritical(key.pack())) {
       var _ = inputs.thenRun(() -> runnableKeys.add(key));
     }
@@ -481,8 +481,8 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   @Override
   public CompletableFuture<byte[]> computeValue(long packedKey) {
-    Key key = Key.unpack(packedKey);
-    if (key.output() == Key.EXIT) {
+    ValueKey key = ValueKey.unpack(packedKey);
+    if (key.output() == ValueKey.EXIT) {
       return getSearch(key.level(), key.source())
           .thenApply(search -> search.writeExit(layout, new ByteWriter()).toByteArray());
     }
@@ -501,14 +501,15 @@ final class LevelDataflow implements ValueFetcher.Values {
       return differences.computeValue(key);
     }
     CompletableFuture<GroupBlock> block =
-        blocks.getFuture(new Key(key.level(), key.group(), key.source(), 0), this::computeBlock);
+        blocks.getFuture(
+            new ValueKey(key.level(), key.group(), key.source(), 0), this::computeBlock);
     return key.needsBaseline()
         ? encodings.getFuture(
             key, _ -> block.thenApply(done -> done.encodeWithBaseline(key.output())))
         : block.thenApply(done -> done.getOutput(key.output()));
   }
 
-  int findEnd(Key block) {
+  int findEnd(ValueKey block) {
     return Math.min(plan.sourceAddresses().length, block.source() + getWidth(block));
   }
 
@@ -550,12 +551,12 @@ final class LevelDataflow implements ValueFetcher.Values {
     return fetchValues(
         level,
         IntStream.iterate(from, source -> source < to, source -> source + plan.blockWidths()[level])
-            .mapToObj(source -> new Key(level, group, source, output)));
+            .mapToObj(source -> new ValueKey(level, group, source, output)));
   }
 
   /** Every group needs a value of every searcher of the top graph, so a slow one is hedged. */
-  private CompletableFuture<List<byte[]>> fetchValues(int level, Stream<Key> keys) {
-    LongStream packedKeys = keys.mapToLong(Key::pack);
+  private CompletableFuture<List<byte[]>> fetchValues(int level, Stream<ValueKey> keys) {
+    LongStream packedKeys = keys.mapToLong(ValueKey::pack);
     return FutureCache.collectResults(
         level == topLevel && hedgesTop
             ? fetcher.fetchHedgedValues(packedKeys.toArray())
@@ -564,7 +565,7 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   private CompletableFuture<long[]> fetchExit(int level, int source) {
     return fetcher
-        .fetchValue(new Key(level, findGroup(level, source), source, Key.EXIT).pack())
+        .fetchValue(new ValueKey(level, findGroup(level, source), source, ValueKey.EXIT).pack())
         .thenApply(
             exit -> DistanceCodec.readDistances(new ByteReader(exit), layout.getWordCount()));
   }
@@ -607,10 +608,10 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   private CompletableFuture<UpwardSearch> getSearch(int level, int source) {
     return searches.getFuture(
-        new Key(level, findGroup(level, source), source, Key.EXIT), this::loadSearch);
+        new ValueKey(level, findGroup(level, source), source, ValueKey.EXIT), this::loadSearch);
   }
 
-  private CompletableFuture<UpwardSearch> loadSearch(Key key) {
+  private CompletableFuture<UpwardSearch> loadSearch(ValueKey key) {
     UpwardSearch cached = memos.findSearch(key.level(), key.group(), key.source());
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
@@ -623,7 +624,7 @@ final class LevelDataflow implements ValueFetcher.Values {
             });
   }
 
-  private CompletableFuture<UpwardSearch> computeSearch(Key key) {
+  private CompletableFuture<UpwardSearch> computeSearch(ValueKey key) {
     if (key.level() == CELL_LEVEL) {
       markRunnable(key, CompletableFuture.completedFuture(key));
       return (plan.batchesSearches()
@@ -681,7 +682,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     return callTraced("load", CELL_LEVEL, () -> CellIndex.loadPart(indexParts, cell).program());
   }
 
-  private CompletableFuture<GroupBlock> computeBlock(Key key) {
+  private CompletableFuture<GroupBlock> computeBlock(ValueKey key) {
     int level = key.level();
     int from = key.source();
     int to = findEnd(key);
@@ -741,7 +742,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   }
 
   private GroupBlock sweepGroup(
-      Key key, GroupBlock block, GroupIndex group, InputRows rows, List<UpwardSearch> seeds) {
+      ValueKey key, GroupBlock block, GroupIndex group, InputRows rows, List<UpwardSearch> seeds) {
     long startNanos = System.nanoTime();
     int level = key.level();
     List<SweepMemo.Input> inputs = describeInputs(level, key.group(), key.source(), rows);

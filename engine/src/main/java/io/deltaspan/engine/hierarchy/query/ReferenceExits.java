@@ -3,7 +3,7 @@ package io.deltaspan.engine.hierarchy.query;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.hierarchy.GroupIndex;
-import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
+import io.deltaspan.engine.hierarchy.query.LevelDataflow.ValueKey;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.result.DistanceCodec;
 import io.deltaspan.runtime.StageNode;
@@ -21,10 +21,10 @@ record ReferenceExits(
   static final int LEVEL = -7;
 
   CompletableFuture<long[]> fetchExit(int level, int source) {
-    Key key =
+    ValueKey key =
         reference.isShared(level, dataflow.findGroup(level, source))
             ? createCurrentKey(level, source)
-            : new Key(LEVEL, level, source, 0);
+            : new ValueKey(LEVEL, level, source, 0);
     return dataflow
         .getFetcher()
         .fetchValue(key.pack())
@@ -32,15 +32,15 @@ record ReferenceExits(
             exit -> DistanceCodec.readDistances(new ByteReader(exit), layout.getWordCount()));
   }
 
-  private Key createCurrentKey(int level, int source) {
-    return new Key(level, dataflow.findGroup(level, source), source, Key.EXIT);
+  private ValueKey createCurrentKey(int level, int source) {
+    return new ValueKey(level, dataflow.findGroup(level, source), source, ValueKey.EXIT);
   }
 
-  int[] listOwnerIds(Key key) {
+  int[] listOwnerIds(ValueKey key) {
     return dataflow.listOwnerIds(createCurrentKey(key.group(), key.source()).pack());
   }
 
-  CompletableFuture<byte[]> computeValue(Key key) {
+  CompletableFuture<byte[]> computeValue(ValueKey key) {
     int level = key.group();
     int group = dataflow.findGroup(level, key.source());
     int member =

@@ -4,7 +4,7 @@ import static io.deltaspan.engine.hierarchy.query.LevelDataflow.CELL_LEVEL;
 
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.IndexSummary;
-import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
+import io.deltaspan.engine.hierarchy.query.LevelDataflow.ValueKey;
 import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.format.DistanceLayout;
@@ -44,7 +44,7 @@ final class ReferenceRows {
   private final IndexSummary summary;
   private final StoredLevels levels;
   private final BatchMemos memos;
-  private final FutureCache<Key, List<RowBaseline>> sweeps = new FutureCache<>();
+  private final FutureCache<ValueKey, List<RowBaseline>> sweeps = new FutureCache<>();
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
   private final FutureCache<RowsKey, byte[]> storedRows = new FutureCache<>();
 
@@ -133,7 +133,7 @@ final class ReferenceRows {
     int parent = summary.levels.get(level + 1).groups().findGroup(group);
     int member = group - findFirstMember(level + 1, parent);
     return fetcher
-        .fetchValue(new Key(level + 1, parent, from, FIRST_OUTPUT + member).pack())
+        .fetchValue(new ValueKey(level + 1, parent, from, FIRST_OUTPUT + member).pack())
         .thenApply(BlockRows::decode);
   }
 
@@ -220,12 +220,12 @@ final class ReferenceRows {
   }
 
   /** Returns the encoded {@link BlockRows} that {@code key} names. */
-  CompletableFuture<byte[]> computeValue(Key key) {
+  CompletableFuture<byte[]> computeValue(ValueKey key) {
     return sweepMember(key, key.output() - FIRST_OUTPUT).thenApply(RowBaseline::content);
   }
 
   /** Returns the rows of each member for the block {@code key}; null unless it is shared. */
-  CompletableFuture<List<@Nullable RowBaseline>> fetchBaselines(Key key) {
+  CompletableFuture<List<@Nullable RowBaseline>> fetchBaselines(ValueKey key) {
     int firstMember = findFirstMember(key.level(), key.group());
     List<CompletableFuture<@Nullable RowBaseline>> baselines = new ArrayList<>();
     for (int child = firstMember; child < findFirstMember(key.level(), key.group() + 1); child++) {
@@ -242,23 +242,23 @@ final class ReferenceRows {
             _ -> baselines.stream().<@Nullable RowBaseline>map(CompletableFuture::join).toList());
   }
 
-  private @Nullable RowBaseline findBaseline(Key key, int member) {
+  private @Nullable RowBaseline findBaseline(ValueKey key, int member) {
     RowBaseline baseline =
         memos.findBaseline(findMemberPart(key, member), key.source(), findEnd(key));
     return baseline != null && baseline.stageId() == getId() ? baseline : null;
   }
 
-  private CompletableFuture<RowBaseline> sweepMember(Key key, int member) {
+  private CompletableFuture<RowBaseline> sweepMember(ValueKey key, int member) {
     RowBaseline cached = findBaseline(key, member);
     return cached != null
         ? CompletableFuture.completedFuture(cached)
         : sweeps
-            .getFuture(new Key(key.level(), key.group(), key.source(), 0), this::sweepBlock)
+            .getFuture(new ValueKey(key.level(), key.group(), key.source(), 0), this::sweepBlock)
             .thenApply(baselines -> baselines.get(member));
   }
 
   /** A group without parts has no stored seeds, and its members' rows need no sweep. */
-  private CompletableFuture<RowBaseline> readMember(Key key, int member) {
+  private CompletableFuture<RowBaseline> readMember(ValueKey key, int member) {
     RowBaseline cached = findBaseline(key, member);
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
@@ -272,7 +272,7 @@ final class ReferenceRows {
   }
 
   /** Returns the columns without the core, of a block of a shared group that has parts. */
-  CompletableFuture<List<ColumnReference>> fetchSeedColumns(Key key) {
+  CompletableFuture<List<ColumnReference>> fetchSeedColumns(ValueKey key) {
     int width = findEnd(key) - key.source();
     BatchMemos.GroupMemo memo =
         memos.findGroup(key.level(), key.group(), key.source(), findEnd(key));
@@ -298,7 +298,7 @@ final class ReferenceRows {
                     .toList());
   }
 
-  private byte[] readSeeds(Key key) {
+  private byte[] readSeeds(ValueKey key) {
     StoredGroup group = openGroup(key.level(), key.group());
     byte[] part = readColumns(group, key.source(), findEnd(key));
     if (group.findParent() != null) {
@@ -320,7 +320,7 @@ final class ReferenceRows {
     return seeds.toByteArray();
   }
 
-  private CompletableFuture<List<RowBaseline>> sweepBlock(Key key) {
+  private CompletableFuture<List<RowBaseline>> sweepBlock(ValueKey key) {
     CompletableFuture<GroupIndex> group = loadGroup(key.level(), key.group());
     CompletableFuture<InputRows> rows =
         fetchRows(key.level(), key.group(), key.source(), findEnd(key));
@@ -336,7 +336,8 @@ final class ReferenceRows {
                     () -> sweepBlock(key, group.join(), rows.join(), part.join())));
   }
 
-  private List<RowBaseline> sweepBlock(Key key, GroupIndex group, InputRows rows, byte[] part) {
+  private List<RowBaseline> sweepBlock(
+      ValueKey key, GroupIndex group, InputRows rows, byte[] part) {
     long startNanos = System.nanoTime();
     int coreCount = levels.isRoot(key.level(), key.group()) ? group.program().inputCount() : 0;
     int[] lanes = IntStream.range(0, rows.sourceCount()).toArray();
@@ -385,11 +386,11 @@ final class ReferenceRows {
     return summary.levels.get(level).groups().firstMembers()[group];
   }
 
-  private int findMemberPart(Key key, int member) {
+  private int findMemberPart(ValueKey key, int member) {
     return memos.findPart(key.level() - 1, findFirstMember(key.level(), key.group()) + member);
   }
 
-  private int findEnd(Key key) {
+  private int findEnd(ValueKey key) {
     return Math.min(plan.sourceAddresses().length, key.source() + plan.blockWidths()[key.level()]);
   }
 

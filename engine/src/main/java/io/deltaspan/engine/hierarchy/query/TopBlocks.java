@@ -5,7 +5,7 @@ import static io.deltaspan.engine.hierarchy.query.DistanceRows.BLOCK_WIDTH;
 
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.TopGraph;
-import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
+import io.deltaspan.engine.hierarchy.query.LevelDataflow.ValueKey;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.StageNode;
@@ -54,7 +54,7 @@ final class TopBlocks {
   private final FutureCache<Boolean, TopSearch> topGraph = new FutureCache<>();
   private final FutureCache<Integer, BitSet> affectedByBlock = new FutureCache<>();
   private final FutureCache<Integer, List<byte[]>> rowsBySource = new FutureCache<>();
-  private final FutureCache<Key, byte[]> exitsByKey = new FutureCache<>();
+  private final FutureCache<ValueKey, byte[]> exitsByKey = new FutureCache<>();
 
   TopBlocks(
       StageNode node,
@@ -101,7 +101,8 @@ final class TopBlocks {
     return affectedByBlock
         .getFuture(
             from - from % BLOCK_WIDTH,
-            first -> fetchValue(new Key(AFFECTED_LEVEL, 0, first, 0)).thenApply(BitSet::valueOf))
+            first ->
+                fetchValue(new ValueKey(AFFECTED_LEVEL, 0, first, 0)).thenApply(BitSet::valueOf))
         .thenCompose(
             lanes -> {
               boolean usesBlocks = usesLanes() && lanes.cardinality() > MAX_SEPARATE_COUNT;
@@ -111,7 +112,7 @@ final class TopBlocks {
                           .mapToObj(
                               source ->
                                   usesBlocks
-                                      ? fetchValue(new Key(topLevel, 0, source, member))
+                                      ? fetchValue(new ValueKey(topLevel, 0, source, member))
                                           .thenApply(BlockRows::decode)
                                       : fetchSourceRows(member, source, lanes))
                           .toList())
@@ -120,11 +121,11 @@ final class TopBlocks {
   }
 
   /** Returns whether a value is a result of {@link AffectedSources}, which all groups wait for. */
-  static boolean isCheck(Key key) {
+  static boolean isCheck(ValueKey key) {
     return key.level() == AFFECTED_LEVEL || key.level() == REPAIRED_LEVEL;
   }
 
-  static boolean isSingleSearch(Key key) {
+  static boolean isSingleSearch(ValueKey key) {
     return key.level() == SEARCHED_LEVEL;
   }
 
@@ -139,14 +140,14 @@ final class TopBlocks {
     if (!affectedLanes.get(lane) && changedMember < 0) {
       return CompletableFuture.completedFuture(getAffected().createUnchangedRows());
     }
-    Key key =
+    ValueKey key =
         affectedLanes.get(lane)
-            ? new Key(SEARCHED_LEVEL, affectedLanes.get(0, lane).cardinality(), source, member)
-            : new Key(REPAIRED_LEVEL, 0, source, changedMember);
+            ? new ValueKey(SEARCHED_LEVEL, affectedLanes.get(0, lane).cardinality(), source, member)
+            : new ValueKey(REPAIRED_LEVEL, 0, source, changedMember);
     return fetchValue(key).thenApply(rows -> BlockRows.createComplete(NO_BASELINE, rows));
   }
 
-  private CompletableFuture<byte[]> fetchValue(Key key) {
+  private CompletableFuture<byte[]> fetchValue(ValueKey key) {
     return dataflow.getFetcher().fetchValue(key.pack());
   }
 
@@ -155,7 +156,7 @@ final class TopBlocks {
   }
 
   /** Returns the owners of a block of the top graph, or of a key of {@link #computeValue}. */
-  int[] listOwnerIds(Key key) {
+  int[] listOwnerIds(ValueKey key) {
     if (key.level() == ChunkValues.CORE_LEVEL) {
       return cores.listOwnerIds(key);
     }
@@ -175,7 +176,7 @@ final class TopBlocks {
         : searchers.listBlockOwnerIds(key.source() / blockWidth, blockCount);
   }
 
-  CompletableFuture<byte[]> computeValue(Key key) {
+  CompletableFuture<byte[]> computeValue(ValueKey key) {
     int lane = key.source() % BLOCK_WIDTH;
     return switch (key.level()) {
       case AFFECTED_LEVEL -> {

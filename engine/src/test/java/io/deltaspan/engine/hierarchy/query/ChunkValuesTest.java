@@ -3,7 +3,7 @@ package io.deltaspan.engine.hierarchy.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.hierarchy.PartBroadcast;
-import io.deltaspan.engine.hierarchy.query.LevelDataflow.Key;
+import io.deltaspan.engine.hierarchy.query.LevelDataflow.ValueKey;
 import io.deltaspan.format.Part;
 import io.deltaspan.runtime.ResponseDelays;
 import io.deltaspan.runtime.StageNode;
@@ -54,12 +54,12 @@ class ChunkValuesTest {
 
     @Override
     public int[] listOwnerIds(long key) {
-      return chunks.listOwnerIds(Key.unpack(key));
+      return chunks.listOwnerIds(ValueKey.unpack(key));
     }
 
     @Override
     public CompletableFuture<byte[]> computeValue(long key) {
-      return chunks.computeValue(Key.unpack(key));
+      return chunks.computeValue(ValueKey.unpack(key));
     }
 
     @Override

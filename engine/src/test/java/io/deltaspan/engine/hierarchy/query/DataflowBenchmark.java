@@ -230,8 +230,8 @@ final class DataflowBenchmark {
     @Override
     public CompletableFuture<byte[]> callNode(int nodeId, byte[] request, Duration timeout) {
       ByteReader input = new ByteReader(request);
-      LevelDataflow.Key key = LevelDataflow.Key.unpack(input.getLong());
-      boolean isRows = key.level() >= 0 && key.output() != LevelDataflow.Key.EXIT;
+      LevelDataflow.ValueKey key = LevelDataflow.ValueKey.unpack(input.getLong());
+      boolean isRows = key.level() >= 0 && key.output() != LevelDataflow.ValueKey.EXIT;
       String kind = isRows ? "rows from " + (key.level() + 1) : "other";
       boolean isHeartbeat = input.getInt() < 0;
       counters.merge(isHeartbeat ? "heartbeats" : "requests", 1L, Long::sum);
@@ -257,7 +257,7 @@ final class DataflowBenchmark {
     }
 
     /** The stored columns count as nothing. */
-    private double estimateBytes(LevelDataflow.Key key) {
+    private double estimateBytes(LevelDataflow.ValueKey key) {
       int level = key.level();
       int memberCount =
           level == 0 ? CELL_COUNT : summary.levels.get(level - 1).groups().countGroups();
