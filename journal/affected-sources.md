@@ -2,7 +2,7 @@
 
 **Problem.** A what-if searched its new top graph for all 500 depots. On 400 machines that took 173 core-seconds, and every group waited for the slowest of 381 nodes to load the graph. In the traced closure, one depot's distances had changed.
 
-[Open groups](open-groups.md#not-built) had rejected this work, since one affected source needs the same load and search as 500 on as many cores. That holds only while the load costs the same on 8 nodes as on 381, and while no machine is slow.
+This work had been rejected for [open groups](open-groups.md), since one affected source needs the same load and search as 500 on as many cores. That holds only while the load costs the same on 8 nodes as on 381, and while no machine is slow.
 
 ## Options
 
@@ -16,8 +16,8 @@
 
 ## The check
 
-The changed members' cores are joined, once in their earlier and once in their current version. Their *terminals* are the hubs and the vertices with an edge to another member. Both versions are searched from all terminals at once, each of which
-starts at its distance in the reference, and from the source's exit if it lies inside. `ChangedRegion` has the conditions and the argument. A source that passes has the reference's rows in every shared member, and the search has just computed those of the changed ones.
+The changed members' cores are joined, once in their earlier and once in their current version. Their *terminals* are the hubs and the vertices with an edge to another member. The current version is searched from all terminals at once, each of which
+starts at its distance in the reference, and from the source's exit if it lies inside. A terminal that this search does not support must have had no support in the earlier version either. `ChangedRegion` has the conditions and the argument. A source that passes has the reference's rows in every shared member, and the search has just computed those of the changed ones.
 
 Joining the members matters: a closed edge between two groups then is no change of any interface.
 
@@ -45,7 +45,22 @@ The seconds are of two alternating series each, and the last row includes all th
 Ten closures affected at most 7 sources. Two affected 400 or more; those pay for the check in vain, and start their searches 0.2 s later.
 The runs sent 26 MB instead of 12: the changed members' rows travel to the checking nodes and back, and the rows of a single source compress worse.
 
+## 100 machines
+
+`transport-29` on machines of two cores, one run of each closure, with the first version (b4b94861). The code before it (6062fe0d) ran two closures on other machines.
+
+| Closure | Nodes that load; searches | Core-seconds of both | The last search ends at, s |
+|---|---|---|---|
+| Before | 84 to 87; all sources | 74 to 86 | 1.5 to 1.8 |
+| Only the changed group's own sources | 8; 5 or 6 | 2 to 6 | 0.6 to 1.5, with a median of 0.8 |
+| A tenth of the sources | 27 to 30; 51 to 60 | 10 to 11 | 1.2; 3.4 in the first what-if of new nodes, and 4.7 with evicted caches |
+| Nearly all sources | 100; 461 to 500 | 81 to 158 | **1.4 to 3.0** |
+
+The check added 3 to 12 core-seconds, and was the critical path of the first kind: it ended at 0.5 to 1.3 s, when the slowest of eight nodes did. Its profile was two searches per source, one for each version.
+The earlier version's distances are all known, so it now only scans the incoming arcs of the unsupported terminals. On the host above, the checks of the median closure then summed to 1.3 s instead of 1.8 to 2.1, in one noisy series.
+
 ## What stands in the way
 
 One affected source still needs a node to read the open groups' members, join the top graph and search all of it: about 0.5 and 0.3 s on the machines of two cores. Half of that could overlap the index's build, which knows the members a second earlier.
+**A change that affects nearly all sources is no faster than before, and can be slower**, since its loads and searches begin after the check.
 A change that affects hundreds of sources, each in a small region, is searched in full for each of them. A repair would need all of their reference rows on the searchers, 2 MB per source.

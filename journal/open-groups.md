@@ -52,6 +52,7 @@ Blocks of up to eight sources use it, in base runs too, and a large top graph ge
 ## Not built
 
 A source whose distances on the changed cell's boundary stay equal needs no top search at all. That would save processor time, but no latency: one affected source needs the same load and search as 500 on as many cores.
+On 400 machines that was wrong, and it was [built later](affected-sources.md).
 
 ## Loading the top graph
 

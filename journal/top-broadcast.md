@@ -14,6 +14,9 @@ A program's readers also skip the chunks of its `graph` and `boundary` sections,
 
 The peers and round trips are counters of `ChunkValuesTest` and `TopSearchersTest`; the 157 is computed. Loopback has none of these costs, so the changes were **not timed by themselves**.
 
+Together, on 100 machines with `transport-29`, the first run after a refresh had the top graph after 0.43 s on the median searcher and 0.74 s on the last, against 0.87 and 1.06 s before. The loads summed to 21 s on 63 nodes instead of 59 s on 79.
+The three highest levels' programs had arrived after 0.54 instead of 0.93 s. These are single runs on different machines, and they include other changes.
+
 ## The shape of the tree
 
 | Option | Peers of 250 receivers | Hops | Why not |

@@ -135,7 +135,7 @@ class GroupSearchTest {
 
     assertThat(counters.reachedArcCount())
         .isBetween(
-            16 * graph.edges().getEdgeCount() - 100L, 16 * graph.edges().getEdgeCount() + 1000L);
+            16L * graph.edges().getEdgeCount() - 100L, 16L * graph.edges().getEdgeCount() + 1000L);
     assertThat(counters.superstepCount()).isLessThan(160);
     assertThat(counters.relaxationCount()).isLessThan(11 * counters.reachedArcCount());
     assertThat(counters.busiestWork()).isLessThan(1.5 * counters.meanWork());
@@ -173,7 +173,7 @@ class GroupSearchTest {
       int tail = random.nextInt(2);
       triples.add(ends[tail]).add(ends[1 - tail]).add(20 * maxWeight + weights.getAsLong());
     }
-    triples.add(0).add(side * side - 1L).add(1L << random.nextInt(40));
+    triples.add(0).add((long) side * side - 1).add(1L << random.nextInt(40));
     TestGraph graph = TestGraph.fromTriples(isDirected, triples.build().toArray());
     TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(12, 700));
 
