@@ -108,6 +108,9 @@ final class StageSlots {
   /** A stage with only its least memory would spill, or search one source at a time. */
   static final int ESTIMATE_FACTOR = 2;
 
+  /** The sources that share the barriers of a search without the index grow with its memory. */
+  private static final int PLAIN_SEARCH_FACTOR = 8;
+
   /** What a node's memory pool leaves to tasks beside any stage. */
   private static final double GUARANTEED_TASK_SHARE = 1.0 / MemoryPool.GUARANTEED_DIVISOR;
 
@@ -144,7 +147,8 @@ final class StageSlots {
 
   /**
    * Returns a collective stage's grant, unless it does not fit beside {@code running}. It leaves
-   * half of the free memory to later stages where it can.
+   * half of the free memory to later stages where it can. A large search without the index leaves a
+   * quarter, or else the least memory of another such search.
    *
    * @param minShare the least share with which the stage may succeed, at most 1
    */
@@ -155,6 +159,10 @@ final class StageSlots {
       return Optional.empty();
     }
     double preferredShare = request.interactive() ? 0 : freeShare / 2;
+    if (!request.interactive() && request.kind() == JobKind.SSSP && !request.usesIndex()) {
+      double maxShare = freeShare - Math.max(freeShare / 4, minShare);
+      preferredShare = Math.max(preferredShare, Math.min(PLAIN_SEARCH_FACTOR * minShare, maxShare));
+    }
     double share =
         Math.clamp(Math.max(ESTIMATE_FACTOR * minShare, preferredShare), neededShare, freeShare);
     return Optional.of(new Grant(request, false, share, 0, TaskDemand.NONE));

@@ -45,6 +45,21 @@ public record BucketLimits(
       new BucketLimits(
           1.0 / 16, 1.0 / 200, 0.3, 1.0 / 1024, 100_000, 1.0 / 288, 1.15, 16, 16, false);
 
+  /** Returns these limits with {@code factor} times the smallest {@link WorkBudget}. */
+  public BucketLimits scaleBudget(double factor) {
+    return new BucketLimits(
+        graphShare,
+        repeatShare,
+        targetWaste,
+        visitShare,
+        minArcLimit,
+        factor * budgetShare,
+        budgetFactor,
+        maxTightening,
+        lookaheadBucketCount,
+        isDamped);
+  }
+
   /**
    * Returns these limits for a search on {@code workerCount} workers, whose barrier costs as much
    * as {@code barrierShare} of the graph's arcs. The more workers there are, the more of the

@@ -35,6 +35,9 @@ public final class MultiSourceStrategy extends PlainStrategy {
    */
   private static final double MAX_CACHED_OVERLOAD = 1.4;
 
+  /** From this many workers on, barriers and packets take as long as the scans. */
+  private static final double WAITING_WORKER_COUNT = 200;
+
   private record CacheKey(int rank, int workerCount)
       implements PartSource.DerivedKey<CachedGraph> {}
 
@@ -109,7 +112,9 @@ public final class MultiSourceStrategy extends PlainStrategy {
 
   /** Returns what a source adds to the time of a wide batch. */
   static double estimateSourceNanos(SnapshotLayout layout, int workerCount) {
-    return MultiSourceCosts.forSnapshot(layout).estimatePartitionedNanos(MultiSourceBatch.MIN_WIDTH)
+    double waitFactor = 1 + Math.min(1, workerCount / WAITING_WORKER_COUNT);
+    return waitFactor
+        * MultiSourceCosts.forSnapshot(layout).estimatePartitionedNanos(MultiSourceBatch.MIN_WIDTH)
         / MultiSourceBatch.MIN_WIDTH
         / workerCount;
   }

@@ -34,6 +34,11 @@ final class MultiSourceTable implements DistanceTable {
   /** A barrier costs each worker as much as this many scans, so no Δ should save fewer. */
   private static final double BARRIER_SCAN_COUNT = 1000;
 
+  /** Scans in groups are cheap, and a superstep's packets cost more the more workers there are. */
+  private static final int WORKERS_PER_BUDGET_FACTOR = 32;
+
+  private static final int MAX_BUDGET_FACTOR = 6;
+
   /** Bounds the updates that wait for the next superstep. */
   private static final int MAX_EARLY_UPDATE_BYTES = 4 << 20;
 
@@ -170,9 +175,16 @@ final class MultiSourceTable implements DistanceTable {
   @Override
   public BucketLimits getBucketLimits() {
     double barrierArcCount = BARRIER_SCAN_COUNT * (exchange.getWorkerCount() - 1);
-    return BucketLimits.LANES.distributeSearch(
-        exchange.getWorkerCount(),
-        Math.min(1, barrierArcCount / (1 + scansPerArc * (double) graph.getArcCount())));
+    double budgetFactor =
+        graph.hasGroups()
+            ? Math.clamp(
+                exchange.getWorkerCount() / WORKERS_PER_BUDGET_FACTOR, 1, MAX_BUDGET_FACTOR)
+            : 1;
+    return BucketLimits.LANES
+        .scaleBudget(budgetFactor)
+        .distributeSearch(
+            exchange.getWorkerCount(),
+            Math.min(1, barrierArcCount / (1 + scansPerArc * (double) graph.getArcCount())));
   }
 
   @Override

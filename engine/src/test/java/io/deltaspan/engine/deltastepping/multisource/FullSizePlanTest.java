@@ -52,14 +52,14 @@ class FullSizePlanTest {
           repeatValue(CELL_COUNT, CELL_SIZE),
           repeatValue(CELL_COUNT, (int) (EDGE_COUNT / CELL_COUNT)));
 
-  /** A stage gets half of the budgets, or less beside another stage. */
+  /** The stage gets three quarters of the budgets, or less beside another stage. */
   @ParameterizedTest
   @CsvSource({
-    "400, 2, 8,  0.5,  16, 4, 176",
-    "400, 2, 8,  0.25, 16, 1, 176",
-    "40,  8, 32, 1,    16, 3, 64",
-    "40,  8, 32, 0.5,  16, 1, 64",
-    "40,  8, 32, 0.36, 8,  1, 64"
+    "400, 2, 8,  0.75, 16, 7, 80",
+    "400, 2, 8,  0.25, 16, 1, 80",
+    "40,  8, 32, 0.73, 16, 2, 32",
+    "40,  8, 32, 0.5,  16, 1, 32",
+    "40,  8, 32, 0.36, 8,  1, 32"
   })
   void searchesBlocksOfLanes(
       int machineCount,
