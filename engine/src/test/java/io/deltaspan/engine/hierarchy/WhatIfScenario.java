@@ -207,6 +207,7 @@ final class WhatIfScenario {
     return jobs.inbound() ? jobs.index().orientArcs(true) : index;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private static int[] listChangedParts(MemoryArtifact index, MemoryArtifact base) {
     return index.listPartIds().stream()
         .filter(
