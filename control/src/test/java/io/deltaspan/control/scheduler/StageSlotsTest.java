@@ -1,6 +1,7 @@
 package io.deltaspan.control.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.JobKind;
@@ -10,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StageSlotsTest {
   private static final JobKind EXPORT = JobKind.of("EXPORT", JobKind.Output.FILES, false);
@@ -61,6 +64,30 @@ class StageSlotsTest {
     assertThat(fillSlots(EXPORT, "eve", running)).isOne();
     assertThat(fillSlots(BACKUP, "ana", running)).isEqualTo(4);
     assertThat(fillSlots(RESTORE, "ana", running)).isEqualTo(4);
+  }
+
+  /** The second and third are 500 depots on transport-31 on 400 small and 40 large machines. */
+  @ParameterizedTest
+  @CsvSource({"0.01, 0.5", "0.104, 0.75", "0.27, 0.73", "0.4, 0.8"})
+  void givesALargeSearchWithoutTheIndexUpToThreeQuarters(double minShare, double expectedShare) {
+    JobRequest request =
+        new JobRequest(
+            JobKind.SSSP,
+            "ana",
+            "key",
+            0,
+            "roads",
+            1,
+            null,
+            null,
+            false,
+            false,
+            0,
+            0,
+            PackedJson.EMPTY_OBJECT);
+
+    assertThat(StageSlots.grantMemory(request, minShare, List.of()).orElseThrow().memoryShare())
+        .isCloseTo(expectedShare, within(1e-9));
   }
 
   @Test
