@@ -4,7 +4,7 @@
 A stored table of 500 by 1,000 is one batch. Its first cell's replica node, the same for every what-if, called all nodes with a target. Each of them called back for the result's description.
 
 **Method.** `transport-22` in 9,059 cells with 16,384 directory shards, on 20 nodes with TLS that shared four cores, with every call logged. Only its counts carry over.
-Counts for 400 nodes are those of `ReadRelayTest`, or are computed. **Nothing here was timed on separate machines.**
+Counts for 400 nodes are those of `ReadRelayTest`, or are computed. **Nothing here was timed on 400 machines**, and [on 100](what-if-requests.md#on-100-machines) the command was not clearly faster.
 
 ## Changes
 

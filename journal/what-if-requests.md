@@ -12,7 +12,7 @@
 
 At 20 a minute, the leader's profile had 1.5 core-seconds per what-if. Most of that grows with the nodes or the parts, so 400 machines would need about all of its two cores.
 
-**Method.** That profile, and the logged calls of [20 local nodes with the full size's part counts](read-relays.md). The gains are counts or local times. **None was timed on separate machines.**
+**Method.** That profile, and the logged calls of [20 local nodes with the full size's part counts](read-relays.md). The gains are counts or local times. **None was timed alone on separate machines.**
 
 ## Placements and nodes
 
@@ -49,13 +49,37 @@ They free a stage's values up to 0.8 s later, and deleted blobs up to 8 s later.
 | Change | Its own gain |
 |---|---|
 | A change of at most 32 KiB goes to the node of the submission. A node that loads leave out passes such a chunk on | No status of the cluster, which counts all parts and may wait 2 s, and no second connection |
-| Its upload uses a platform thread | The JVM's exit no longer waits 0.3 s. With the row above and the next one, `derive` took a median of 0.92 s instead of 1.26 in seven alternating runs |
-| The command line connects, and prepares its JSON types, while it parses its arguments | The TLS handshake of 0.1 s runs beside the parser. On four busy cores that was within the noise: three medians of whole commands gained 0.02 to 0.05 s, and one lost 0.04 |
+| Its upload uses a platform thread | The JVM's exit no longer waits 0.3 s |
+| The command line connects, and prepares its JSON types, while it parses its arguments | The TLS handshake of 0.1 s runs beside the parser; `export` and `job show` below have only this change |
+| Linking picocli's classes and parsing the annotations on two more threads | At most 0.03 s, within the noise; not kept |
+
+Medians of 15 alternating runs against five nodes with TLS on `transport-16`, on four cores of a busy host.
+
+| Seconds | Before | After |
+|---|---|---|
+| `snapshot derive` of one edge | 0.94 | 0.59 |
+| `export` of 500 by 500 | 0.60 | 0.56 |
+| `job show` | 0.36 | 0.33 |
+
+Through Python, a whole what-if on that graph takes 0.55 to 0.7 s, of which 0.2 s are outside its jobs.
+
+## On 100 machines
+
+Commit b4b94861 has the relays, the placements and nodes, the timeouts, the tombstones and the small uploads, beside changes to the run. One cluster each, on other machines, so the differences are not those of single changes.
+
+| Seconds | 6062fe0d | b4b94861 |
+|---|---|---|
+| From the start of `derive` to its submission | 0.85 to 1.1 | 0.7 to 1.0 |
+| `derive` | 1.6 to 1.8 | 1.1 to 1.9; median 1.3 |
+| `export` | 1.4 to 1.8 | 1.2 to 1.8 |
+
+Through the Java client, without the starts of a JVM, the derivation took a median of 0.55 s, the index 1.0 and the table 0.4.
 
 ## What stands in the way
 
 A share of 1.5 s is out of reach through the command line. Two starts of its JVM are on the critical path, at 0.5 s each, half of it in picocli ([tried before](client.md)). The index contracts one cell and
 then its group on two cores, for 0.7 s or more, and [no repair of a hierarchy has paid off](open-groups.md). Python and HTTP have no such starts.
+Contracting the cell's pieces on several machines would gain an estimated 0.3 s, and was not built.
 
 Each of the three commits still probes every node that has a shared part, since that is what confirms them. A run also starts, polls and confirms all nodes, at about 0.4 ms of the leader's time per call.
 A tree for those calls was not built: a direct call is what tells the leader at once that a node has died.
