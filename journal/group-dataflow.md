@@ -27,7 +27,7 @@ A node keeps its groups' cores and parts until the stage ends. If they could tak
 `GroupDataflowTest` counts two stages for the whole index, and compares the parts byte by byte after lost nodes and a stalled top group.
 
 On one host the stage gains nothing, since no core is idle: 12 nodes of two threads on four cores took 1.1 to 1.3 s for `transport-21` in 1,100 cells, against 0.8 to 0.9 s in two stages. That version rounded the pieces per group up, which cut every
-group of the first level in two; they are now rounded down.
+group of the first level in two; they are now rounded down. Six nodes on those cores then took a median of 0.47 s (0.35 to 0.59), against 0.49 s (0.39 to 0.62) for subtrees, in seven alternating pairs in one cluster.
 
 **On 100 other machines the stage took 5.1 s, against 5.3 s for three.** Each figure is one run. The guess that stages and barriers were most of the time was wrong: the chain is contraction.
 
