@@ -70,4 +70,4 @@ The chunks also carry the stripes of a base's top graph, and replace the 16 stri
 ## The size of a result
 
 A what-if's result still has its table, at 1.5 bytes per distance, and the cores of all members of the top graph. Even without open groups it has 13.4 MB at scale 24, against the 43 MB of release 0.2.0, so **the target of a tenth is missed**; the table alone is a fifth.
-Only differences from the base's result would meet it. They were not built: the base does not store the members' cores, so a read would sweep two results on two indexes.
+Only differences from the base's result would meet it. They were not built: the base does not store the members' cores, so a read would sweep two results on two indexes. They were [built later](result-differences.md).

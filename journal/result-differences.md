@@ -70,6 +70,7 @@ The result with 51 MB appears to have a few changed vertices in one root for all
 
 - The base's result, snapshot and index stay on disk until the last what-if that refers to them is deleted.
 - The first read of a source below a changed group sweeps up to three groups whole.
+- A change that affects every distance stores slightly more than a whole result, for the lists of sources and the second columns.
 - A changed cell or group has no baseline, so each run of a chain sweeps all that differ from the reference.
 - Unchanged seed columns are copied from the reference, and others are computed. A release that changes their bytes must not take an earlier release's result as a reference.
 
