@@ -170,7 +170,7 @@ final class TaskRunner {
    */
   @Nullable Integer withdrawTask(
       IntPredicate offered, TaskStealer.Offer offer, IntToLongFunction preparationTimeout) {
-    long backlogNanos = estimateBacklogNanos();
+    long backlogNanos = offer.backlogNanos() > 0 ? estimateRemainingNanos() : estimateBacklogNanos();
     if (!offer.isOverdue() && backlogNanos < MIN_SHARED_BACKLOG_NANOS) {
       return null;
     }
@@ -227,12 +227,32 @@ final class TaskRunner {
     long taskNanos = computedNanos / Math.max(1, computedCount);
     return taskNanos >= MIN_EARLY_MOVE_TASK_NANOS
         && !hasFreeThread()
-        && peerBacklogNanos - estimateBacklogNanos()
+        && peerBacklogNanos - estimateRemainingNanos()
             > Math.max(MIN_EARLY_MOVE_LEAD_NANOS, MOVE_FACTOR * taskNanos);
   }
 
+  /**
+   * Returns the time until this node has computed its tasks. Unlike {@link #estimateBacklogNanos},
+   * it does not drop when a task starts, so the estimates of two busy nodes can be compared.
+   */
+  long estimateRemainingNanos() {
+    long nowNanos = System.nanoTime();
+    long taskNanos = Math.max(computedNanos / Math.max(1, computedCount), estimateTaskNanos());
+    long spentNanos =
+        runs.values().stream()
+            .filter(run -> !run.isComputed && run.startNanos != 0)
+            .mapToLong(run -> Math.min(taskNanos, nowNanos - run.startNanos))
+            .sum();
+    return (taskNanos * countUncomputedTasks() - spentNanos) / node.countThreads();
+  }
+
   /** Returns the time per thread of the uncomputed tasks, as far as the started ones show it. */
-  long estimateBacklogNanos() {
+  private long estimateBacklogNanos() {
+    return estimateTaskNanos() * countUncomputedTasks() / node.countThreads();
+  }
+
+  /** Returns the mean time of the started tasks so far. */
+  private long estimateTaskNanos() {
     long nowNanos = System.nanoTime();
     long nanos = computedNanos;
     int count = computedCount;
@@ -242,7 +262,7 @@ final class TaskRunner {
         count++;
       }
     }
-    return nanos / Math.max(1, count) * countUncomputedTasks() / node.countThreads();
+    return nanos / Math.max(1, count);
   }
 
   private long countUncomputedTasks() {

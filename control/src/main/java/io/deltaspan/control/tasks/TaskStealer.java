@@ -334,7 +334,7 @@ final class TaskStealer {
             .filter(
                 taskIndex -> {
                   Candidacy candidacy = candidacies.get(taskIndex);
-                  return candidacy != null && candidacy.runnerId == peerId;
+                  return candidacy != null && candidacy.runnerId == peerId && !candidacy.hasMoved;
                 })
             .toArray();
     if (tasks.length > 0) {
@@ -346,7 +346,7 @@ final class TaskStealer {
               false,
               runner.getNanosPerCost(),
               runner.getComputeNanosPerCost(),
-              runner.estimateBacklogNanos()));
+              runner.estimateRemainingNanos()));
     }
   }
 
@@ -409,7 +409,7 @@ final class TaskStealer {
                   return candidacy == null ? FINISHED : candidacy.runnerId;
                 })
             .toArray();
-    return new Answer(State.RUNNING, runnerIds, runner.estimateBacklogNanos());
+    return new Answer(State.RUNNING, runnerIds, runner.estimateRemainingNanos());
   }
 
   private @Nullable Integer giveTask(Query query, Offer offer) {
