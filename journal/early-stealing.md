@@ -22,4 +22,7 @@ The guess had been that the tail is a slow node's last cell, which needs a dupli
 ## Design
 
 Busy nodes already query their peers, to notice lost ones. The answer now has the peer's backlog, and a node that is far enough ahead asks for one task.
-Only tasks of at least 0.25 s move in this way, and only for a lead of 1 s. The sweeps of a depot run are shorter, and would lose their cached inputs.
+It needs a lead of two tasks and of 1 s, and a task moves in this way only once. A further margin of a quarter of its own backlog lost most of the gain in the simulation: 12.6 s.
+
+The first version applied to all tasks of at least 0.25 s. On four equal nodes of one busy host it moved 6 to 9 of 36 cells, which the following depot run then has to load. The mean time of a task included those that had just started,
+so a backlog seemed to halve with each start. Without that bias, 3 to 6 cells moved. The rule is now limited to the cells of an index on more than 64 nodes.

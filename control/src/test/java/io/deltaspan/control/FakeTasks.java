@@ -35,6 +35,10 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
       return fetchInputs(assignment, task);
     }
 
+    default boolean movesTasksEarly() {
+      return false;
+    }
+
     /** Runs while the node creates the stage's tasks. It may block. */
     default void interceptStart(int nodeIndex) {}
 
@@ -68,6 +72,11 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
         return IntStream.range(0, TASK_COUNT)
             .mapToObj(task -> Task.forPart(hook.get().getOutputPart(task), 1))
             .toList();
+      }
+
+      @Override
+      public boolean movesTasksEarly() {
+        return hook.get().movesTasksEarly();
       }
 
       @Override

@@ -261,7 +261,7 @@ class TaskStageTest {
 
   /** Each node gets the inputs of only its first task, so none has a free thread. */
   @Test
-  void movesALongTaskFromASlowNodeToABusyOne() {
+  void movesATaskFromASlowNodeToABusyOne() {
     int slow = selectFollower();
     CompletableFuture<Boolean> inputs = new CompletableFuture<>();
     Set<Integer> startedNodes = ConcurrentHashMap.newKeySet();
@@ -272,9 +272,12 @@ class TaskStageTest {
           @Override
           public void interceptTask(
               StageAssignment assignment, int node, int task, TaskContext context) {
-            long endNanos = System.nanoTime() + Duration.ofMillis(300).toNanos();
-            awaitCondition(
-                context, () -> inputs.isDone() || (node != slow && System.nanoTime() > endNanos));
+            awaitCondition(context, () -> node != slow || inputs.isDone());
+          }
+
+          @Override
+          public boolean movesTasksEarly() {
+            return true;
           }
 
           @Override

@@ -47,6 +47,14 @@ public interface TaskSet {
     return false;
   }
 
+  /**
+   * Returns whether a busy node takes tasks from a peer that is far behind. That shortens the tail
+   * of a long stage on many nodes, but moves more tasks away from their caches.
+   */
+  default boolean movesTasksEarly() {
+    return false;
+  }
+
   /** Returns the bytes that the node reserves while the task runs. */
   long estimateMemoryBytes(int taskIndex);
 

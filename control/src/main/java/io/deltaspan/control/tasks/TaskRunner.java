@@ -42,13 +42,11 @@ final class TaskRunner {
   /** A task that moves also fetches its inputs, so it takes this many times its computation. */
   private static final int MOVE_FACTOR = 2;
 
-  /** Shorter tasks move only to a free thread: they end soon, and depend more on caches. */
-  private static final long MIN_EARLY_MOVE_TASK_NANOS = 250_000_000;
-
   /** A smaller difference between two backlogs may be an error of their estimates. */
   private static final long MIN_EARLY_MOVE_LEAD_NANOS = 1_000_000_000;
 
   private final TaskSet taskSet;
+  private final boolean movesTasksEarly;
   private final List<TaskSet.Task> tasks;
   private final StagePeers node;
   private final StagePartWriter output;
@@ -76,6 +74,7 @@ final class TaskRunner {
       Executor events,
       IntConsumer finishListener) {
     this.taskSet = taskSet;
+    movesTasksEarly = taskSet.movesTasksEarly();
     this.tasks = tasks;
     this.node = node;
     this.output = output;
@@ -170,7 +169,8 @@ final class TaskRunner {
    */
   @Nullable Integer withdrawTask(
       IntPredicate offered, TaskStealer.Offer offer, IntToLongFunction preparationTimeout) {
-    long backlogNanos = offer.backlogNanos() > 0 ? estimateRemainingNanos() : estimateBacklogNanos();
+    long backlogNanos =
+        offer.backlogNanos() > 0 ? estimateRemainingNanos() : estimateBacklogNanos();
     if (!offer.isOverdue() && backlogNanos < MIN_SHARED_BACKLOG_NANOS) {
       return null;
     }
@@ -225,7 +225,8 @@ final class TaskRunner {
   /** Returns whether this node is busy, and yet should take a task from a peer's backlog. */
   boolean isFarAheadOf(long peerBacklogNanos) {
     long taskNanos = computedNanos / Math.max(1, computedCount);
-    return taskNanos >= MIN_EARLY_MOVE_TASK_NANOS
+    return movesTasksEarly
+        && computedCount > 0
         && !hasFreeThread()
         && peerBacklogNanos - estimateRemainingNanos()
             > Math.max(MIN_EARLY_MOVE_LEAD_NANOS, MOVE_FACTOR * taskNanos);

@@ -30,6 +30,9 @@ public final class BuildTasks implements TaskSet {
   /** An update with more tasks is a scattered change, which local ones should not wait for. */
   private static final int MAX_LOCAL_TASK_COUNT = 32;
 
+  /** Up to this many nodes, a slow one is rare, and shares many cells with each other node. */
+  private static final int MAX_LATE_STEALING_NODE_COUNT = 64;
+
   /** The units of one task, members before their group. */
   record Work(List<Unit> units, boolean writesSummary) {}
 
@@ -97,6 +100,11 @@ public final class BuildTasks implements TaskSet {
   @Override
   public boolean allowsIdleWork() {
     return !inputs.isDerived();
+  }
+
+  @Override
+  public boolean movesTasksEarly() {
+    return stage.lastLevel() == 0 && node.listNodeIds().length > MAX_LATE_STEALING_NODE_COUNT;
   }
 
   /** Returns the edges of a cell or the arcs of a group, and 0 for stripes. */
