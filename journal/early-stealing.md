@@ -26,3 +26,12 @@ It needs a lead of two tasks and of 1 s, and a task moves in this way only once.
 
 The first version applied to all tasks of at least 0.25 s. On four equal nodes of one busy host it moved 6 to 9 of 36 cells, which the following depot run then has to load. The mean time of a task included those that had just started,
 so a backlog seemed to halve with each start. Without that bias, 3 to 6 cells moved. The rule is now limited to the cells of an index on more than 64 nodes.
+
+## On 100 machines
+
+| One run each, on different machines | Median node's end, s | Stage's end, s |
+|---|---|---|
+| 6062fe0d | 10.2 | 13.3 |
+| 766dada5, with both kept rules in their first version | About 8 | 9.0 |
+
+The second set of machines was faster, so only the tails compare: 3.1 and about 1 s. The two rules were not timed apart.

@@ -41,6 +41,8 @@ group of the first level in two; they are now rounded down. Six nodes on those c
 
 The last cores include the slower duplicates. Level 2 had its last member 0.03 s after that member's core existed.
 
+A third set of machines, which contracted cells a fifth faster and had no late group on the first level, took 4.0 s.
+
 ## What stands in the way
 
 | Next | Estimated gain |

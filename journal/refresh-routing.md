@@ -62,6 +62,9 @@ Half of their 60 MB were pages of the directory for other parsers, so remote rea
 
 Workers also send only the inspections of files that differ from the first, so that a node does not decode 400 equal ones.
 
+With these changes and 35 supersteps, a third set of 100 machines took **10.3 s**, at 766dada5: 1.5 to open the files, 3.1 until the last had parsed and the table was checked, 3.2 for both tables' routing, and 2.5 to write and commit.
+The median machine was busy for about 5 s of them. These machines contracted a fifth faster than the earlier ones, so a part of the gain is theirs.
+
 ## Not built
 
 | Option | Why |
