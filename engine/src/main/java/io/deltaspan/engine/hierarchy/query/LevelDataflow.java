@@ -416,11 +416,15 @@ final class LevelDataflow implements ValueFetcher.Values {
     return plan.blockWidths()[key.level()];
   }
 
-  /** Rows are large unless they are the differences of a what-if, or those of a few sources. */
+  /**
+   * Rows are large unless they are the differences of a what-if, or those of a few sources. A small
+   * cluster may have a small graph, and opens its bulk connections quickly.
+   */
   @Override
   public boolean isLarge(long packedKey) {
     ValueKey key = ValueKey.unpack(packedKey);
-    return key.level() > CELL_LEVEL
+    return maxCriticalCount > 0
+        && key.level() > CELL_LEVEL
         && key.output() != ValueKey.EXIT
         && !plan.packsCells()
         && plan.sourceAddresses().length >= DistanceRows.BLOCK_WIDTH;
