@@ -28,7 +28,7 @@ so the slowest of some 5,000 values above it decides when it starts. The first r
 | Its second owner is that of the group's next block, which has the program | Model: 0.9 to 1.5 fewer peers per node, and no time. The model has no loading, which the replacement of a newly slow node now avoids |
 | An unstarted task moves if twice the thief's own time for it is less than the owner's backlog | Three nodes at a quarter to half the speed: 1.44 to 1.45 s instead of 1.80 to 1.81. Even nodes: 1.13 to 1.22 instead of 1.21 to 1.24, with about twice the moves |
 | A node that has given a task away does not query the thief at once | Its query overtook its answer, and both ran the task: 480 runs instead of 481 to 491 |
-| The rows of a full run are requested on the bulk connection | By design, one round trip per chunk instead of two, and the connection opens while the value is awaited. Not timed |
+| Above 64 nodes, the rows of a full run are requested on the bulk connection | By design, one round trip per chunk instead of two, and the connection opens while the value is awaited. Not timed |
 | An owner that answers after a pause is no longer late | Not timed. Its other values were computed again on cold nodes |
 | A response carries the link's acknowledgment, and a busy node sends at most 33 queries a second | By design, two messages per sparse call instead of three; on 100 nodes it sent about 130 queries. Not timed |
 | A what-if's [checks](affected-sources.md), and wide blocks of the top graph, are hedged too | Not timed. On 100 machines the last of each ended 0.4 to 0.9 s after the median |

@@ -214,6 +214,10 @@ final class TaskStealer {
               commonTimeoutNanos + delays.getPauseAllowanceNanos(peerId, layout.isSlow(peerId));
           if (nowNanos - sentNanos > timeoutNanos) {
             suspectNode(peerId, "it has not answered for " + timeoutNanos / 1_000_000 + " ms");
+          } else if (nowNanos - sentNanos > commonTimeoutNanos && !layout.isSlow(peerId)) {
+            // A slow link delays answers as pauses do, and only the leader's check tells them
+            // apart.
+            endpoint.getPeerHealth().recordSuspect(layout.getAddress(peerId));
           }
         });
     if (!runner.hasFreeThread()) {
