@@ -118,6 +118,12 @@ final class GroupDataflow implements TaskSet, ValueFetcher.Values {
     return new Unit(Math.min(unit.level(), stage.levels().size()), unit.index());
   }
 
+  /** As in {@link BuildTasks}. */
+  @Override
+  public boolean allowsIdleWork() {
+    return !inputs.isDerived();
+  }
+
   @Override
   public long estimateMemoryBytes(int taskIndex) {
     return 0;
