@@ -87,6 +87,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [One search planner](search-planner.md)
 - [One multi-source search](multi-source-search.md)
 - [Supersteps of lanes on uneven machines](lane-supersteps.md)
+- [Rows in groups: the plain search at full size](row-groups.md)
 - [Two views of a cell, and what relies on the weight order](cell-views.md)
 - [The depot run as tasks over a dataflow](depot-dataflow.md)
 - [Its critical path](critical-path.md)

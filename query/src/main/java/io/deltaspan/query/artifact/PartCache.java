@@ -22,6 +22,9 @@ public final class PartCache {
 
   private static final int NO_PART = -1;
 
+  /** A value is large if it exceeds the capacity divided by this. */
+  private static final int LARGE_VALUE_DIVISOR = 256;
+
   private record Entry(Object value, int sizeKibibytes, AtomicLong usedAtNanos) {
     static Entry create(Object value, long sizeInBytes) {
       return new Entry(value, 1 + (int) (sizeInBytes >> 10), new AtomicLong(System.nanoTime()));
@@ -89,8 +92,13 @@ public final class PartCache {
    * Adds a part that was just built, in place of the least recently used entries. The cache's own
    * policy would prefer those, since they have been read and the new part has not.
    */
-  public synchronized <T> void putDecoded(BlobId id, PartSource.Decoder<T> decoder, T value) {
-    Entry entry = Entry.create(value, decoder.sizeInBytes().applyAsLong(value));
+  public <T> void putDecoded(BlobId id, PartSource.Decoder<T> decoder, T value) {
+    replaceOldestEntries(
+        new Key(id.artifactId(), id.partIndex(), decoder),
+        Entry.create(value, decoder.sizeInBytes().applyAsLong(value)));
+  }
+
+  private synchronized void replaceOldestEntries(Key newKey, Entry entry) {
     Policy.Eviction<Key, Entry> eviction = entries.policy().eviction().orElseThrow();
     long excess = eviction.weightedSize().orElse(0) + entry.sizeKibibytes() - eviction.getMaximum();
     if (excess > 0 && entry.sizeKibibytes() <= eviction.getMaximum()) {
@@ -106,15 +114,24 @@ public final class PartCache {
         excess -= oldest.sizeKibibytes();
       }
     }
-    entries.put(new Key(id.artifactId(), id.partIndex(), decoder), entry);
+    entries.put(newKey, entry);
   }
 
   <T> @Nullable T findDerived(long artifactId, PartSource.DerivedKey<T> key) {
     return findValue(new Key(artifactId, NO_PART, key));
   }
 
+  /** A large value is added like a built part. The many small ones are left to the policy. */
   <T> void putDerived(long artifactId, PartSource.DerivedKey<T> key, T value, long sizeInBytes) {
-    entries.put(new Key(artifactId, NO_PART, key), Entry.create(value, sizeInBytes));
+    Key newKey = new Key(artifactId, NO_PART, key);
+    Entry entry = Entry.create(value, sizeInBytes);
+    if (entry.sizeKibibytes()
+        > entries.policy().eviction().orElseThrow().getMaximum() / LARGE_VALUE_DIVISOR) {
+      entries.invalidate(newKey);
+      replaceOldestEntries(newKey, entry);
+    } else {
+      entries.put(newKey, entry);
+    }
   }
 
   <T> @Nullable T findComposed(BlobId id, PartSource.DerivedKey<T> key) {

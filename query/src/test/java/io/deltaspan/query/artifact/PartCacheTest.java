@@ -32,6 +32,18 @@ class PartCacheTest {
   }
 
   @Test
+  void keepsALargeDerivedValueInAFullCacheOfPartsThatWereRead() {
+    record GraphKey() implements PartSource.DerivedKey<String> {}
+    for (int run = 0; run < 3; run++) {
+      IntStream.rangeClosed(1, 3).forEach(this::countBuiltParts);
+    }
+
+    cache.putDerived(4, new GraphKey(), "graph", 5L * PART_BYTES);
+
+    assertThat(cache.findDerived(4, new GraphKey())).isEqualTo("graph");
+  }
+
+  @Test
   void dropsTheValuesOfCollectedArtifacts(@TempDir Path directory) {
     BlobStore store = new BlobStore(directory);
     store.setCollectionListener(cache::removeArtifacts);

@@ -31,7 +31,8 @@ public final class MultiSourceStrategy extends PlainStrategy {
 
   /**
    * Nodes' speeds change the cells' assignment between most batches. A cached graph of an earlier
-   * assignment is built again only if a worker has more than this many times its new share.
+   * assignment is built again only if a worker has more than this many times its new share, and a
+   * cell.
    */
   private static final double MAX_CACHED_OVERLOAD = 1.4;
 
@@ -92,6 +93,7 @@ public final class MultiSourceStrategy extends PlainStrategy {
         cached != null
                 && cached.graph().getLayouts().stream().mapToLong(CellLayout::ownedCount).sum()
                     <= MAX_CACHED_OVERLOAD * (double) assignedCount
+                        + cached.graph().findLargestCell()
             ? cached.buildId()
             : 0;
     long newId = exchange.getRank() == 0 ? new SecureRandom().nextLong(1, Long.MAX_VALUE) : 0;
