@@ -27,6 +27,7 @@ so the slowest of some 5,000 values above it decides when it starts. The first r
 | An exit or an upper block is hedged once its owner has had the inputs for 0.2 s, or has not answered a heartbeat for 0.1 s | Model: a sweep that stalls for 5 s costs 0.1 s. Without a stall, at most 2 of level 4's 256 sweeps are repeated |
 | Its second owner is that of the group's next block, which has the program | Model: 0.9 to 1.5 fewer peers per node, and no time. The model has no loading, which the replacement of a newly slow node now avoids |
 | An unstarted task moves if twice the thief's own time for it is less than the owner's backlog | Three nodes at a quarter to half the speed: 1.44 to 1.45 s instead of 1.80 to 1.81. Even nodes: 1.13 to 1.22 instead of 1.21 to 1.24, with about twice the moves |
+| An idle node duplicates the tasks of a paused peer before their takeover | On 100 machines, 99 had waited 1 s for one that was named as slow. With such a node pausing for 1.1 s near the end, and the timeouts of 100 machines: 1.76 to 1.94 s instead of 2.13, and 1.2 to 1.3 without the pause |
 | A node that has given a task away does not query the thief at once | Its query overtook its answer, and both ran the task: 480 runs instead of 481 to 491 |
 | Above 64 nodes, the rows of a full run are requested on the bulk connection | By design, one round trip per chunk instead of two, and the connection opens while the value is awaited. Not timed |
 | An owner that answers after a pause is no longer late | Not timed. Its other values were computed again on cold nodes |
@@ -35,6 +36,9 @@ so the slowest of some 5,000 values above it decides when it starts. The first r
 
 Hedges by time need more than 64 nodes. On fewer, every node has values of every level, all are late together while the code is compiled, and a hedge would only add work.
 On four nodes of one thread with `transport-22`, three alternating clusters each, the last three of eight runs took 0.50 to 0.64 s with these changes and 0.64 to 0.86 s without, on a busy host.
+
+With all but that duplication, and the other changes of the same day, two warm runs on a third set of 100 machines took 2.7 and 3.4 s, against 3.9 and 3.6 before; its processors were faster too.
+They hedged 42 and 68 values, and swept 33 blocks of the last level instead of 32.
 
 ## Why a run sends 19 GB
 

@@ -390,6 +390,24 @@ class TaskStageTest {
     assertCompleteInOneStage(job, Set.of());
   }
 
+  /** The late answers raise the node's pause allowance, within which its tasks are duplicated. */
+  @Test
+  void runsTheTasksOfANodeThatAnswersEveryCallLate() {
+    int paused = selectFollower();
+    setHook(
+        (_, node, _, context) -> {
+          if (node == paused) {
+            awaitCondition(context, released::get);
+          }
+        });
+    cluster.network.delayIoThreads(ControlCluster.getAddress(paused), Duration.ofMillis(700));
+    JobRecord first = cluster.awaitJob(submitJob());
+    JobRecord second = cluster.awaitJob(submitJob());
+    cluster.network.healLinks();
+    assertComplete(first, Set.of());
+    assertComplete(second, Set.of());
+  }
+
   @Test
   void replacesTheTasksAndTheCopiesOfASilentNode() {
     int silent = selectFollower();

@@ -220,6 +220,9 @@ final class TaskStealer {
             endpoint.getPeerHealth().recordSuspect(layout.getAddress(peerId));
           }
         });
+    if (runner.hasFreeThread()) {
+      duplicatePausedTasks(isWritten);
+    }
     if (!runner.hasFreeThread()) {
       freeSinceNanos = null;
     } else if (freeSinceNanos == null) {
@@ -249,6 +252,39 @@ final class TaskStealer {
                         : -entry.getValue().size()))
         .limit(isBusy ? (long) MAX_BUSY_QUERY_COUNT * endpoint.getTimeoutScale() : Long.MAX_VALUE)
         .forEach(entry -> sendQueryIfDue(entry.getKey(), entry.getValue()));
+  }
+
+  /**
+   * Fills the free threads with tasks of peers that are paused, and so cannot give any away. Their
+   * takeover waits for the pause allowance, which would be the tail of the stage. The peer's answer
+   * returns the tasks that still wait for their inputs.
+   */
+  private void duplicatePausedTasks(Predicate<TaskSet.Task> isWritten) {
+    // A slow node owns no values, so the inputs of its tasks are on other nodes.
+    long slowTimeoutNanos = scaleTimeout(QUERY_INTERVAL);
+    long timeoutNanos = scaleTimeout(TIMEOUT);
+    IntPredicate isPaused =
+        peerId ->
+            answeredIds.contains(peerId)
+                && nowNanos - sentNanosById.getOrDefault(peerId, nowNanos)
+                    > (layout.isSlow(peerId) ? slowTimeoutNanos : timeoutNanos);
+    for (Map.Entry<Integer, Candidacy> entry : candidacies.descendingMap().entrySet()) {
+      Candidacy candidacy = entry.getValue();
+      if (isPaused.test(candidacy.runnerId)
+          && findStandbyId(candidacy) == selfId
+          && !isWritten.test(candidacy.task)
+          && runner.hasFreeThread()) {
+        setRunner(entry.getKey(), selfId);
+      }
+    }
+  }
+
+  /** Returns the first other candidate that is neither slow nor suspected, or 0. */
+  private int findStandbyId(Candidacy candidacy) {
+    return Arrays.stream(candidacy.candidateIds)
+        .filter(id -> id != candidacy.runnerId && !layout.isSlow(id) && !suspectedIds.contains(id))
+        .findFirst()
+        .orElse(0);
   }
 
   private void sendQueryIfDue(int peerId, List<Integer> taskIndexes) {
