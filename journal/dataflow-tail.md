@@ -61,6 +61,23 @@ Hedges add under 0.2 GB. A node has 28 peers for values, and at most 58 to 69. *
 | One group per node | Not built. Only fractions of the cells that are powers of two are compact regions |
 | Duplicate the upper levels from the start | Not built. It adds 2.2 GB in the phase that the network's processor time already bounds |
 
+## On 400 machines
+
+At 9aa21479, which has everything but the duplication of a paused peer's tasks, and the other changes of that day. One run each. These machines were less even than the release's: 115 were named as slow, against up to 28.
+
+| | 0.3.0 | 9aa21479 |
+|---|---|---|
+| First run after a refresh, until the last part is stored, s | 18.0 | 4.7; mostly from the [loading](top-broadcast.md) |
+| Warm runs, s | 4.8, 4.5 | **5.0, 4.4** |
+| Sent in a warm run, GB | 19 | **22, 23** |
+| In a warm run, the median node has swept level 1; and its cells, s | 2.15; 3.33 | 1.88, 2.04; 3.10, 3.21 |
+| The last node has swept its cells, s | 4.03 | 4.60, 3.97 |
+
+**A warm run is no faster, and sends more.** All rows of a slow node's cells cross the network, an estimated 3.6 GB more for 87 more such nodes, and 1,100 to 1,200 cells moved instead of 800.
+The tail was in the first level both times. In one run, an owner was bypassed at 3.7 s and its blocks were computed again; in the other, the last block ended at 3.3 s.
+
+Leaving the first level's blocks on nodes with two thirds of the speed or more would save an estimated 2.5 GB and 0.1 s. It was not built: those nodes also pause, and neither model shows what that costs.
+
 ## What stands in the way
 
 A warm run keeps a machine busy for about 4.5 core-seconds, of which the cells take 1.8 and the network an estimated 1.2. That is 2.2 s on two cores, so **the target of 2 s needs less work, not only less waiting**.
