@@ -35,3 +35,4 @@ so a backlog seemed to halve with each start. Without that bias, 3 to 6 cells mo
 | 766dada5, with both kept rules in their first version | About 8 | 9.0 |
 
 The second set of machines was faster, so only the tails compare: 3.1 and about 1 s. The two rules were not timed apart.
+On 400 machines at 9aa21479, the median node ended after about 9.2 s, the last contraction after about 10.5 s, and the stage after 11.3 s.

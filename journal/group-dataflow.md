@@ -41,7 +41,7 @@ group of the first level in two; they are now rounded down. Six nodes on those c
 
 The last cores include the slower duplicates. Level 2 had its last member 0.03 s after that member's core existed.
 
-A third set of machines, which contracted cells a fifth faster and had no late group on the first level, took 4.0 s.
+A third set of machines, which contracted cells a fifth faster and had no late group on the first level, took 4.0 s. On 400 machines, `transport-31` has four levels, which took 3.1 s.
 
 ## What stands in the way
 

@@ -65,6 +65,27 @@ Workers also send only the inspections of files that differ from the first, so t
 With these changes and 35 supersteps, a third set of 100 machines took **10.3 s**, at 766dada5: 1.5 to open the files, 3.1 until the last had parsed and the table was checked, 3.2 for both tables' routing, and 2.5 to write and commit.
 The median machine was busy for about 5 s of them. These machines contracted a fifth faster than the earlier ones, so a part of the gain is theirs.
 
+## On 400 machines
+
+**The derivation took 23.0 s at 9aa21479, against 20 s for release 0.3.0 on other machines.** Each is one run. A fifth of these machines parsed slowly, about ten lost half of their time even while idle, and one of those was the leader.
+
+| Phase | Seconds | For what the others waited |
+|---|---|---|
+| Opening the files | 3.2 | Ten supersteps and cold code. The leader was the barrier's root and rank 0 |
+| Parsing | 5.0; the median machine 1.5 | One machine with 70% stolen |
+| Checking the table | 1.7 | Eight supersteps |
+| Routing, both shuffles | 5.5; the median machine about 3.5 | Two such machines, which sent their rows at about 10 MB/s |
+| The table of closures | 1.6 | Eleven supersteps |
+| Writing | 5.0; the median machine 1.7 | One machine, which had parsed at full speed and had little stolen time |
+| Commit | 1.2 | The leader |
+
+An empty superstep took 150 to 200 ms, five times as long as on 100 machines. Two changes followed, and were not timed apart:
+
+- **Slow nodes, and with them the leader of a large cluster, are leaves of the barrier's tree.** A root or an inner node wakes up at least twice per superstep, and sends 20 messages.
+- Tables without reverse weights and directions skip the check of those, and the maxima share a superstep: 31 instead of 35.
+
+What remains is the slowest of 400 machines in each of three phases. Its own file and its place in every barrier cannot move. Its cells could, if the writing were tasks over routed rows that have a second copy.
+
 ## Not built
 
 | Option | Why |

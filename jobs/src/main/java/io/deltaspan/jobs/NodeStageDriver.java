@@ -35,7 +35,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Passes the control plane's calls to each job's type, and starts its stages on this node. */
 public final class NodeStageDriver implements StageDriver {
@@ -150,7 +149,9 @@ public final class NodeStageDriver implements StageDriver {
     StageContext context = createContext(assignment);
     List<GroupMember> members =
         assignment.participants().stream()
-            .map(record -> new GroupMember(record.node().address(), record.threadCount()))
+            .map(
+                record ->
+                    new GroupMember(record.node().address(), record.threadCount(), record.isSlow()))
             .toList();
     StageSequence stages = new StageSequence(stage -> createWriter(stage, self.node().id()));
     stages.openStage(assignment);
@@ -167,9 +168,6 @@ public final class NodeStageDriver implements StageDriver {
                     record -> (long) (memoryShare * record.memoryBytes()) / record.threadCount())
                 .min()
                 .orElseThrow());
-    IntStream.range(0, members.size())
-        .filter(member -> assignment.participants().get(member).isSlow())
-        .forEach(group::avoidRelay);
     StageExecution execution =
         new StageExecution(
             group,

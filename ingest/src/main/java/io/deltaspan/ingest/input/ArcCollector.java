@@ -139,7 +139,10 @@ final class ArcCollector {
 
   /** Throws for the first row that {@link #inspectRows} found at fault. A collective call. */
   void validateRows() {
-    if (input.mayHaveFinding(this::refuseFaultyRows)) {
+    // Only these columns give a row a reverse weight, without which nothing is inspected.
+    Set<ColumnRole> roles = input.getColumns().listNames().keySet();
+    if ((roles.contains(ColumnRole.REVERSE_WEIGHT) || roles.contains(ColumnRole.DIRECTION))
+        && input.mayHaveFinding(this::refuseFaultyRows)) {
       refuseFaultyRows();
     }
   }

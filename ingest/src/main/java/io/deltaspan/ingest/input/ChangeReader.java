@@ -252,7 +252,14 @@ public final class ChangeReader {
               && table.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT);
       collectRows(request, input, table);
     }
-    table.maxWeight = Reductions.maxValue(exchange, table.maxWeight);
+    // The weights of removals are not read.
+    if (change != Change.REMOVE_EDGES) {
+      long[] maxima =
+          exchange.allReduce(
+              new long[] {table.maxWeight, table.vertexRowWeight}, Exchange.Reducer.MAX);
+      table.maxWeight = maxima[0];
+      table.vertexRowWeight = maxima[1];
+    }
 
     return Optional.of(table);
   }
@@ -315,10 +322,9 @@ public final class ChangeReader {
                     }));
     arcs.validateRows();
     table.skipsMissingWeights = Boolean.TRUE.equals(request.skipMissingWeights());
-    table.vertexRowWeight =
-        table.columnNames.containsKey(ColumnRole.WEIGHT)
-            ? Reductions.maxValue(worker.getExchange(), table.vertexRowWeight)
-            : ChangeTable.UNCHANGED;
+    if (!table.columnNames.containsKey(ColumnRole.WEIGHT)) {
+      table.vertexRowWeight = ChangeTable.UNCHANGED;
+    }
   }
 
   /** Returns the weights of {@code rows}, with the special values of {@link ChangeTable}. */

@@ -81,7 +81,7 @@ class ShardedRefreshTest {
       assertThat(outcome.readParts())
           .doesNotContain(layers.shardTablePart(), layers.findEdgeOverlayPart());
     }
-    assertThat(outcomes.getFirst().superstepCount()).isLessThanOrEqualTo(35);
+    assertThat(outcomes.getFirst().superstepCount()).isLessThanOrEqualTo(31);
   }
 
   private Outcome derive(Worker worker, StoredSnapshot base) {

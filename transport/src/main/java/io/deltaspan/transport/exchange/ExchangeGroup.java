@@ -186,12 +186,8 @@ public final class ExchangeGroup implements AutoCloseable {
   }
 
   /** See {@link FrameRouter#avoidRelay}. */
-  public void avoidRelay(int member) {
-    frameRouter.avoidRelay(member);
-  }
-
   void avoidRelayOfRank(int rank) {
-    avoidRelay(topology.findMember(rank));
+    frameRouter.avoidRelay(topology.findMember(rank));
   }
 
   /** Connects to the members through which this one sends or relays dense supersteps. */

@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,7 @@ final class FrameRouter {
     this.tuning = tuning;
     this.link = link;
     int memberCount = topology.getMemberCount();
+    IntStream.range(0, memberCount).filter(topology::isSlow).forEach(avoidedRelays::add);
     trafficWeights = new AtomicLongArray(memberCount);
     admissions = new AtomicReferenceArray<>(memberCount);
     remainingDirectPeerCount =

@@ -6,12 +6,21 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The ranks of a group and one member's position in the barrier forest. Every subtree is a
- * contiguous range of members whose first member is its root, so it is also a range of ranks.
+ * The ranks of a group and one member's position in the barrier forest. Every subtree has a
+ * contiguous range of members, apart from the roots above it. Its root is its first member that is
+ * not slow, since each barrier passes a root twice (journal/refresh-routing.md).
  */
 final class GroupTopology {
-  /** The members {@code [root, end)}. */
-  record Subtree(int root, int end) {}
+  /** The ascending {@code members} include {@code root}. */
+  record Subtree(int root, int[] members) {
+    int getStart() {
+      return members[0];
+    }
+
+    int getEnd() {
+      return members[members.length - 1] + 1;
+    }
+  }
 
   private final List<GroupMember> members;
   private final int localMember;
@@ -29,28 +38,46 @@ final class GroupTopology {
     for (int member = 0; member < members.size(); member++) {
       firstRanks[member + 1] = firstRanks[member] + members.get(member).threadCount();
     }
-    List<Subtree> forest = splitRange(0, members.size(), tuning.rootCount());
+    List<Subtree> forest =
+        splitMembers(IntStream.range(0, members.size()).toArray(), tuning.rootCount());
     int ancestor = -1;
     Subtree subtree = findLocalSubtree(forest);
     while (subtree.root() != localMember) {
       ancestor = subtree.root();
-      subtree = findLocalSubtree(splitRange(ancestor + 1, subtree.end(), tuning.fanOut()));
+      subtree = findLocalSubtree(listChildren(subtree, tuning.fanOut()));
     }
     parent = ancestor;
     roots = ancestor < 0 ? forest : List.of();
-    children = splitRange(localMember + 1, subtree.end(), tuning.fanOut());
+    children = listChildren(subtree, tuning.fanOut());
   }
 
-  private static List<Subtree> splitRange(int start, int end, int maximumCount) {
-    int length = end - start;
+  private List<Subtree> listChildren(Subtree tree, int fanOut) {
+    return splitMembers(
+        Arrays.stream(tree.members).filter(member -> member != tree.root).toArray(), fanOut);
+  }
+
+  private List<Subtree> splitMembers(int[] indexes, int maximumCount) {
+    int length = indexes.length;
     int count = Math.min(length, maximumCount);
     return IntStream.range(0, count)
-        .mapToObj(i -> new Subtree(start + length * i / count, start + length * (i + 1) / count))
+        .mapToObj(i -> Arrays.copyOfRange(indexes, length * i / count, length * (i + 1) / count))
+        .map(
+            range ->
+                new Subtree(
+                    Arrays.stream(range)
+                        .filter(member -> !isSlow(member))
+                        .findFirst()
+                        .orElse(range[0]),
+                    range))
         .toList();
   }
 
   private Subtree findLocalSubtree(List<Subtree> siblings) {
-    return siblings.stream().filter(tree -> localMember < tree.end()).findFirst().orElseThrow();
+    return siblings.stream().filter(tree -> localMember < tree.getEnd()).findFirst().orElseThrow();
+  }
+
+  boolean isSlow(int member) {
+    return members.get(member).isSlow();
   }
 
   int getLocalMember() {

@@ -119,8 +119,8 @@ final class NodeBarrier {
   }
 
   private Contribution selectRanks(Contribution contribution, Subtree subtree) {
-    int firstRank = topology.getFirstRank(subtree.root());
-    int endRank = topology.getFirstRank(subtree.end());
+    int firstRank = topology.getFirstRank(subtree.getStart());
+    int endRank = topology.getFirstRank(subtree.getEnd());
     int[] pairs = contribution.frameCounts();
     IntArrayList selected = new IntArrayList();
     for (int index = 0; index < pairs.length; index += 2) {

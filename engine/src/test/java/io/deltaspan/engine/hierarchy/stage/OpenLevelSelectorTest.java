@@ -81,8 +81,9 @@ class OpenLevelSelectorTest {
   }
 
   /** Returns the levels that each stage after the cells writes, and its tasks. */
-  private static List<String> describeFullBuild(IndexSummary base, long cellArcCount) {
-    BuildPlanner planner = new BuildPlanner(800, 8, 2L << 30);
+  private static List<String> describeFullBuild(
+      IndexSummary base, long cellArcCount, long budgetBytes) {
+    BuildPlanner planner = new BuildPlanner(800, 8, budgetBytes);
     BuildStage stage =
         planner.adoptLevels(
             planner.planNextStage(
@@ -99,15 +100,20 @@ class OpenLevelSelectorTest {
         break;
       }
     }
+    if (stage.isDataflow()) {
+      stages.add("dataflow from %d to %d".formatted(stage.firstLevel(), stage.lastLevel()));
+    }
     return stages;
   }
 
   @Test
-  void refreshBuildsTheLevelsOfASimilarBaseAsSubtrees() {
+  void refreshBuildsTheLevelsOfASimilarBaseAsADataflowOrAsSubtrees() {
     IndexSummary base = createSummary(Arrays.copyOf(WITH_EXPANDER, 4));
     // Level 5 is the stripes of the top graph.
-    assertThat(describeFullBuild(base, 22_000)).containsExactly("1 to 3 in 32", "4 to 5 in 8");
-    assertThat(describeFullBuild(base, 10_000)).containsExactly("1 to 1 in 512");
+    assertThat(describeFullBuild(base, 22_000, 2L << 30)).containsExactly("dataflow from 1 to 5");
+    assertThat(describeFullBuild(base, 22_000, 90L << 20))
+        .containsExactly("1 to 3 in 32", "4 to 5 in 8");
+    assertThat(describeFullBuild(base, 10_000, 2L << 30)).containsExactly("1 to 1 in 512");
   }
 
   @Test
