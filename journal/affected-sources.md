@@ -26,7 +26,7 @@ Hence the support must come from a strictly closer terminal, and the paths of le
 
 Ties make the check conservative, and so does a source in a changed cell, which is always searched. It is skipped if the changed members have over a quarter of the top graph's arcs, and so on every index whose top is one group.
 
-Each block of 64 sources is checked on one of the first [searchers](top-broadcast.md), which loads the top graph meanwhile and takes the block's first affected sources. Further nodes start to load only when they are needed.
+Each block of 64 sources is checked on one of the first [searchers](top-broadcast.md). Another loads the top graph meanwhile, and takes the block's first affected sources. Further nodes start to load only when they are needed.
 
 ## Measurements
 
@@ -58,6 +58,19 @@ The runs sent 26 MB instead of 12: the changed members' rows travel to the check
 
 The check added 3 to 12 core-seconds, and was the critical path of the first kind: it ended at 0.5 to 1.3 s, when the slowest of eight nodes did. Its profile was two searches per source, one for each version.
 The earlier version's distances are all known, so it now only scans the incoming arcs of the unsupported terminals. On the host above, the checks of the median closure then summed to 1.3 s instead of 1.8 to 2.1, in one noisy series.
+
+## 400 machines
+
+`transport-31` at 9aa21479, six closures that ran twice each. In 0.3.0, the last block of level 4 had its rows after 5.3 s, and loads and searches took 1,350 core-seconds.
+
+| Affected sources | Nodes that load | Core-seconds of loads, checks and searches | The cells' first rows, s |
+|---|---|---|---|
+| 1 to 7, in four closures | 8 | 10 to 23; 32 in the first what-if | 0.9 to 1.5; 1.6 in the first. In 0.3.0: 5.3 |
+| About 80 | 40 | 45 to 54 | 2.1 and 2.6 |
+| Nearly all | 249 | 243 to 317 | 2.7 and 3.0 |
+
+**The target of 0.7 s for the top graph is missed.** With few affected sources, the slowest of the eight checks ended at about 1 s, on nodes that also loaded the graph. With 80, the median node had searched by 1.1 to 1.4 s, and one slow node by 2.6 s.
+So the check and the load now have different nodes, and up to 16 searches of a block run twice from the start, if every source could have a worker. Neither change was timed by itself.
 
 ## What stands in the way
 

@@ -17,6 +17,9 @@ The peers and round trips are counters of `ChunkValuesTest` and `TopSearchersTes
 Together, on 100 machines with `transport-29`, the first run after a refresh had the top graph after 0.43 s on the median searcher and 0.74 s on the last, against 0.87 and 1.06 s before. The loads summed to 21 s on 63 nodes instead of 59 s on 79.
 The three highest levels' programs had arrived after 0.54 instead of 0.93 s. These are single runs on different machines, and they include other changes.
 
+On 400 machines with `transport-31`, that run had the top graph after 1.2 s on the median searcher and 1.6 s on the last, instead of 6.0 and 7.7 s, and the programs of level 4 after 1.2 instead of 7.0 s.
+In one warm run the set of slow nodes had changed, so new searchers loaded the graph until 2.1 s.
+
 ## The shape of the tree
 
 | Option | Peers of 250 receivers | Hops | Why not |

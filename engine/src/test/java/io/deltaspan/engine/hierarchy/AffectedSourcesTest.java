@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch with a reference searches the top graph only for the sources that a change affects. */
 @Tag("slow")
@@ -58,8 +57,8 @@ class AffectedSourcesTest {
         previous = scenario.base;
       }
       changeCell(scenario, changed, step);
-      // The last two nodes check the sources, and search the first affected ones.
-      scenario.unreachableNodeId = NODE_COUNT - step;
+      // The first block's first searcher is the last node, and its check is on the third last.
+      scenario.unreachableNodeId = NODE_COUNT + 1 - 2 * step;
       previous = scenario.deriveIndex(changed, previous, 2);
       IndexedJobs jobs = inbound ? previous.reverseArcs() : previous;
 
@@ -112,17 +111,17 @@ class AffectedSourcesTest {
     assertThat(run.scannedArcCount()).isZero();
     jobs.verifyStoredBatch(scenario.sourceIds, run.cellParts(), run.output());
 
-    // A large cluster hedges the checks, whose first owner is the last node.
-    scenario.stalledNodeId = LARGE_NODE_COUNT - 1;
+    // A large cluster hedges the checks, whose first owner precedes the two first searchers.
+    scenario.stalledNodeId = LARGE_NODE_COUNT - 3;
     IndexedBatchPlan plan = scenario.planBatch(jobs, 100, STORED_LEVEL).withPackedCells(true);
     Run hedged = scenario.runBatch(jobs, new Caches(), LARGE_NODE_COUNT, plan, reference);
     assertThat(hedged.parts()).containsExactlyElementsOf(run.parts());
   }
 
-  /** Blocks of 16 sources are searched as lanes. */
+  /** Blocks of 16 sources are searched as lanes, and 128 nodes duplicate the searches. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 16})
-  void equalsDijkstraIfFasterEdgesAffectMostSources(int topWidth) {
+  @CsvSource({"2, 5", "16, 5", "1, 128"})
+  void equalsDijkstraIfFasterEdgesAffectMostSources(int topWidth, int nodeCount) {
     WhatIfScenario scenario = new WhatIfScenario(Variant.UNDIRECTED);
     Caches caches = new Caches();
     Run reference = runBatch(scenario, scenario.base, caches, null);
@@ -138,7 +137,7 @@ class AffectedSourcesTest {
     IndexedBatchPlan plan = scenario.planBatch(jobs, 100, STORED_LEVEL).withPackedCells(true);
     plan.blockWidths()[jobs.countLevels()] = topWidth;
 
-    Run run = scenario.runBatch(jobs, caches, NODE_COUNT, plan, reference);
+    Run run = scenario.runBatch(jobs, caches, nodeCount, plan, reference);
 
     jobs.verifyStoredBatch(scenario.sourceIds, run.cellParts(), run.output());
   }

@@ -35,6 +35,12 @@ final class TopBlocks {
   /** The same for any member and an affected source, whose rank in its block is the group. */
   private static final int SEARCHED_LEVEL = -6;
 
+  /** The level of an empty value that makes the first searcher of a block load the graph. */
+  private static final int PRELOAD_LEVEL = -8;
+
+  /** With at most this many affected sources in a block, idle nodes duplicate their searches. */
+  private static final int MAX_DUPLICATED_COUNT = 16;
+
   /** With more affected sources in a block, searching all of its sources as lanes is faster. */
   private static final int MAX_SEPARATE_COUNT = 24;
 
@@ -52,6 +58,7 @@ final class TopBlocks {
   private final int blockCount;
   private final LongAdder scannedArcCount = new LongAdder();
   private final FutureCache<Boolean, TopSearch> topGraph = new FutureCache<>();
+  private final FutureCache<Integer, byte[]> preloads = new FutureCache<>();
   private final FutureCache<Integer, BitSet> affectedByBlock = new FutureCache<>();
   private final FutureCache<Integer, List<byte[]>> rowsBySource = new FutureCache<>();
   private final FutureCache<ValueKey, byte[]> exitsByKey = new FutureCache<>();
@@ -140,11 +147,33 @@ final class TopBlocks {
     if (!affectedLanes.get(lane) && changedMember < 0) {
       return CompletableFuture.completedFuture(getAffected().createUnchangedRows());
     }
-    ValueKey key =
+    CompletableFuture<byte[]> rows =
         affectedLanes.get(lane)
-            ? new ValueKey(SEARCHED_LEVEL, affectedLanes.get(0, lane).cardinality(), source, member)
-            : new ValueKey(REPAIRED_LEVEL, 0, source, changedMember);
-    return fetchValue(key).thenApply(rows -> BlockRows.createComplete(NO_BASELINE, rows));
+            ? fetchSearchedRows(member, source, affectedLanes)
+            : fetchValue(new ValueKey(REPAIRED_LEVEL, 0, source, changedMember));
+    return rows.thenApply(content -> BlockRows.createComplete(NO_BASELINE, content));
+  }
+
+  /**
+   * A node beyond the first of a block has yet to load the graph, and so would a hedge. A second
+   * node therefore starts at the same time, under a rank that the block does not use.
+   */
+  private CompletableFuture<byte[]> fetchSearchedRows(
+      int member, int source, BitSet affectedLanes) {
+    int rank = affectedLanes.get(0, source % BLOCK_WIDTH).cardinality();
+    CompletableFuture<byte[]> rows = fetchValue(new ValueKey(SEARCHED_LEVEL, rank, source, member));
+    if (rank < searchers.nodeWorkerCount()
+        || affectedLanes.cardinality() > MAX_DUPLICATED_COUNT
+        || !searchers.hasWorkersFor(countCheckBlocks() * BLOCK_WIDTH)) {
+      return rows;
+    }
+    return rows.applyToEither(
+        fetchValue(new ValueKey(SEARCHED_LEVEL, rank + BLOCK_WIDTH / 2, source, member)),
+        content -> content);
+  }
+
+  private int countCheckBlocks() {
+    return Math.ceilDiv(plan.sourceAddresses().length, BLOCK_WIDTH);
   }
 
   private CompletableFuture<byte[]> fetchValue(ValueKey key) {
@@ -164,11 +193,11 @@ final class TopBlocks {
       return getAffected().getExits().listOwnerIds(key);
     }
     if (isCheck(key)) {
-      return searchers.listCheckOwnerIds(key.source() / BLOCK_WIDTH);
+      return searchers.listCheckOwnerIds(key.source() / BLOCK_WIDTH, countCheckBlocks());
     }
     if (key.level() != topLevel) {
-      int listCount = Math.ceilDiv(plan.sourceAddresses().length, BLOCK_WIDTH);
-      return searchers.listRankOwnerIds(key.source() / BLOCK_WIDTH, listCount, key.group());
+      return searchers.listRankOwnerIds(
+          key.source() / BLOCK_WIDTH, countCheckBlocks(), key.group());
     }
     // A block as wide as those of the last level is searched on a node that needs its rows.
     return plan.blockWidths()[topLevel] == plan.blockWidths()[topLevel - 1]
@@ -180,14 +209,19 @@ final class TopBlocks {
     int lane = key.source() % BLOCK_WIDTH;
     return switch (key.level()) {
       case AFFECTED_LEVEL -> {
-        // This node searches the block's first affected sources. A cluster that needs lanes has too
-        // few workers to load the graph in vain.
-        if (!usesLanes() && listOwnerIds(key)[0] == node.getNodeId()) {
-          var _ = getSearch(false);
+        // A cluster that needs lanes has too few workers to load the graph in vain.
+        if (!usesLanes()) {
+          var _ =
+              preloads.getFuture(
+                  key.source(), first -> fetchValue(new ValueKey(PRELOAD_LEVEL, 0, first, 0)));
         }
         yield getAffected()
             .getBlock(key.source())
             .thenApply(block -> block.listAffected().toByteArray());
+      }
+      case PRELOAD_LEVEL -> {
+        var _ = getSearch(false);
+        yield CompletableFuture.completedFuture(new byte[0]);
       }
       case REPAIRED_LEVEL ->
           getAffected()
@@ -271,6 +305,7 @@ final class TopBlocks {
   void close() {
     cores.close();
     topGraph.close();
+    preloads.close();
     affectedByBlock.close();
     rowsBySource.close();
     exitsByKey.close();

@@ -43,14 +43,20 @@ record TopSearchers(int[] nodeIds, int nodeWorkerCount) {
   }
 
   /**
-   * Returns the first owner of rank 0 in {@code list}, and then distant nodes, whose hedges do not
-   * delay the searches of the low ranks.
+   * Returns the owners of the check of {@code list}. The first follows the nodes of rank 0, which
+   * load the graph meanwhile. The others are distant, so their hedges delay no search of a low
+   * rank.
    */
-  int[] listCheckOwnerIds(int list) {
+  int[] listCheckOwnerIds(int list, int listCount) {
     int stride = Math.max(1, nodeIds.length / OWNER_COUNT);
     return IntStream.range(0, Math.min(OWNER_COUNT, nodeIds.length))
-        .map(copy -> nodeIds[(list + copy * stride) % nodeIds.length])
+        .map(copy -> nodeIds[(listCount + list + copy * stride) % nodeIds.length])
         .toArray();
+  }
+
+  /** Returns whether {@code searchCount} searches can all run at once. */
+  boolean hasWorkersFor(int searchCount) {
+    return searchCount <= nodeIds.length * nodeWorkerCount;
   }
 
   private int countNodes(int searchCount) {
