@@ -33,7 +33,7 @@ Its chunks are a quarter of the full size's, so the gain there is smaller.
 
 ## Fewer supersteps
 
-`ShardedRefreshTest` has a shard on each of 65 nodes, and a table of closures. It took **83 supersteps, and now takes 35**. No check was removed.
+`ShardedRefreshTest` has a shard on each of 65 nodes, and a table of closures. It took **83 supersteps, and then 35**. No check was removed.
 
 | Change | Supersteps saved |
 |---|---|
@@ -79,7 +79,7 @@ The median machine was busy for about 5 s of them. These machines contracted a f
 | Writing | 5.0; the median machine 1.7 | One machine, which had parsed at full speed and had little stolen time |
 | Commit | 1.2 | The leader |
 
-An empty superstep took 150 to 200 ms, five times as long as on 100 machines. Two changes followed, and were not timed apart:
+An empty superstep took 150 to 200 ms, five times as long as on 100 machines. Two changes followed, which were not timed:
 
 - **Slow nodes, and with them the leader of a large cluster, are leaves of the barrier's tree.** A root or an inner node wakes up at least twice per superstep, and sends 20 messages.
 - Tables without reverse weights and directions skip the check of those, and the maxima share a superstep: 31 instead of 35.
