@@ -11,3 +11,6 @@ A node that is down lacks its copies at once, but they are not lost while other 
 **Tests.** `LeaderViewTest`, `RedundancyTest`, `FormerVotersTest`.
 
 **Cost.** After a change of the leader, a real loss is reported 10 s later, times the timeout scale. `under_replicated_count` can be 0 before the count has ended.
+
+**Again on 400 machines.** After a power loss, the status showed 173,869 under-replicated parts beside 376 uncounted nodes. A restarted node refuses the probes of its former process, and so was down until it had registered.
+If more than two nodes are awaited, they now count as uncounted (`LeaderViewTest.reportsNoDeficitWhileManyNodesMayBeReturningFromARestart`). The loss of a whole zone with the leader is thus reported 10 s later.

@@ -95,6 +95,25 @@ class LeaderViewTest {
   }
 
   @Test
+  void reportsNoDeficitWhileManyNodesMayBeReturningFromARestart() {
+    cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
+    List.of(1, 2, 3).forEach(cluster::startNode);
+    cluster.waitUntilHealthy();
+    cluster.loadSnapshot("roads");
+    List.of(1, 2, 3, 0).forEach(cluster::killNode);
+    cluster.setTimings(withReplacementDelay(Duration.ofMinutes(10)));
+    cluster.startNode(0);
+
+    waitUntil("only the dead are awaited", () -> awaitView(1).health().uncountedNodeCount() == 3);
+
+    assertThat(awaitView(1).health()).isEqualTo(new ReplicaHealth(0, 0, 0, 3));
+    cluster.killNode(0);
+    cluster.setTimings(TIMINGS);
+    cluster.startNode(0);
+    waitUntil("the loss is reported", () -> awaitView(1).health().lostCount() > 0);
+  }
+
+  @Test
   void namesTheDrainOfANodeThatIsDown() {
     loadOnTwoNodesWithOneCopy();
     int nodeId = cluster.getNode(1).control().getNodeId();

@@ -55,6 +55,9 @@ import org.slf4j.LoggerFactory;
  * decisions, so a deletion never races with a move of the same leader.
  */
 public final class Reconciler {
+  /** If a new leader awaits more nodes, they are more likely to be restarting than to have failed. */
+  private static final int MAX_FAILED_NODE_COUNT = 2;
+
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
   private static final int MAX_DELETIONS_PER_CALL = 1024;
   private static final Duration DELETION_TIMEOUT = Duration.ofMinutes(1);
@@ -168,6 +171,10 @@ public final class Reconciler {
           awaitedIds.add(member.getId());
         }
       }
+    }
+    if (awaitedIds.size() > MAX_FAILED_NODE_COUNT) {
+      uncountedIds.addAll(awaitedIds);
+      awaitedIds.clear();
     }
     return callWithFixedTables(() -> countParts(members, uncountedIds, awaitedIds));
   }
