@@ -9,6 +9,7 @@ import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.faults.GraphOracle;
 import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -93,6 +94,52 @@ class WhatIfResultTest {
     }
   }
 
+  @Test
+  void completesWithoutAReferenceThatHasLostAPart() throws IOException {
+    try (ProcessCluster cluster = new ProcessCluster("lost-reference", "--threads-per-node=1")) {
+      Path file = cluster.writeFile("");
+      cluster.run("generate", "transport", "--scale=17", "--output", file).requireSuccess();
+      TestGraph graph = OracleAssertions.readGeneratedGraph(file);
+      String base = cluster.loadFile(file, "--undirected", "--wait-for-index");
+      graph.edges().weights()[0] = 0;
+      Path update = cluster.writeFile("edge_id,weight\n" + graph.edges().edgeIds()[0] + ",0\n");
+      cluster
+          .run(
+              "snapshot",
+              "derive",
+              base,
+              "--name=new",
+              "--update-weights",
+              update,
+              "--wait-for-index")
+          .requireSuccess();
+      List<String> sources = drawIds(graph, 70, new SplittableRandom(2));
+      Path sourceFile = cluster.writeFile(String.join("\n", sources));
+      List<Path> earlierBlobs = listBlobs(cluster);
+      var _ = cluster.runJob("sssp", base, "--sources-file", sourceFile);
+      cluster.getLauncher().getNodes().forEach(LocalNode::kill);
+      List<Path> copies =
+          listBlobs(cluster).stream()
+              .filter(path -> path.toString().endsWith("-3.blob") && !earlierBlobs.contains(path))
+              .toList();
+      assertThat(copies).isNotEmpty();
+      for (Path copy : copies) {
+        Files.delete(copy);
+      }
+      cluster.startNodes();
+
+      Job run = cluster.runJob("sssp", "new", "--sources-file", sourceFile);
+
+      assertThat(run.summary()).isEqualTo(new GraphOracle(graph).computeSummary(sources));
+    }
+  }
+
+  private static List<Path> listBlobs(ProcessCluster cluster) {
+    return cluster.getLauncher().getNodes().stream()
+        .flatMap(node -> ProcessCluster.listFiles(getBlobs(node)).stream())
+        .toList();
+  }
+
   /** Only the details of the remaining jobs are kept, each as one part and perhaps a manifest. */
   private static void deleteWhatIf(ProcessCluster cluster, Job run) {
     cluster.run("job", "delete", run.jobId()).requireSuccess();
@@ -100,8 +147,7 @@ class WhatIfResultTest {
     waitUntil(
         "the reference's blobs are deleted",
         () ->
-            cluster.getLauncher().getNodes().stream()
-                .flatMap(node -> ProcessCluster.listFiles(getBlobs(node)).stream())
+            listBlobs(cluster).stream()
                 .map(path -> path.getFileName().toString())
                 .filter(name -> name.endsWith(".blob"))
                 .allMatch(name -> name.matches(".*-[01]\\.blob")));

@@ -55,7 +55,9 @@ import org.slf4j.LoggerFactory;
  * decisions, so a deletion never races with a move of the same leader.
  */
 public final class Reconciler {
-  /** If a new leader awaits more nodes, they are more likely to be restarting than to have failed. */
+  /**
+   * If a new leader awaits more nodes, they are more likely to be restarting than to have failed.
+   */
   private static final int MAX_FAILED_NODE_COUNT = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);

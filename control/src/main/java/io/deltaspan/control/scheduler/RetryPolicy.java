@@ -40,6 +40,7 @@ final class RetryPolicy {
   private int dataLossCount;
   private int inputLossCount;
   private boolean exclusive;
+  private boolean hasLostData;
   private long retryAtNanos;
   private boolean blocked;
   private long blockedSinceNanos;
@@ -95,6 +96,11 @@ final class RetryPolicy {
 
   boolean isDue() {
     return timings.getNanos() - retryAtNanos >= 0;
+  }
+
+  /** Returns whether an attempt of the stage has found a part without a readable copy. */
+  boolean hasLostData() {
+    return hasLostData;
   }
 
   /** Returns whether the stage needs all memory, having run out of it with a share. */
@@ -166,6 +172,7 @@ final class RetryPolicy {
   Optional<JobRecord.Failure> recordFailure(
       JobRecord.Failure failure, StageAttempt attempt, boolean sharedMemory) {
     lastFailure = failure;
+    hasLostData |= failure.code() == ErrorCode.DATA_LOST;
     StagePlanner.Plan plan = attempt.getPlan();
     unreliable =
         unreliable.addFailedAttempt(plan.participants()).addStuckNodes(attempt.getStuckNodes());

@@ -586,7 +586,8 @@ public final class Scheduler {
             plan,
             getGrant(scheduled),
             demand -> resizeGrant(scheduled, demand, memoryIsClaimed),
-            scheduled.backoff);
+            scheduled.backoff,
+            !scheduled.retryPolicy.hasLostData());
     context
         .tasks()
         .startTask(

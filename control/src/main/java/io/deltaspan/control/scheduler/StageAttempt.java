@@ -95,6 +95,7 @@ public final class StageAttempt {
   private final StageSlots.Grant grant;
   private final Predicate<StageSlots.TaskDemand> taskMemory;
   private final JobEntry.Backoff backoff;
+  private final boolean offersBaseJob;
   private final long startNanos;
   private final ProgressRate rate = new ProgressRate();
   private volatile StagePlanner.Plan plan;
@@ -124,6 +125,7 @@ public final class StageAttempt {
    * With the {@code grant} of a task stage, the attempt opens no collective stage.
    *
    * @param taskMemory requests the share of a planned task stage, and returns whether it is granted
+   * @param offersBaseJob false after a loss of data, which may be that of the base job's result
    */
   StageAttempt(
       Services services,
@@ -131,7 +133,8 @@ public final class StageAttempt {
       StagePlanner.Plan plan,
       StageSlots.Grant grant,
       Predicate<StageSlots.TaskDemand> taskMemory,
-      JobEntry.Backoff backoff) {
+      JobEntry.Backoff backoff,
+      boolean offersBaseJob) {
     this.services = services;
     this.context = services.context();
     this.startNanos = context.getNanos();
@@ -142,6 +145,7 @@ public final class StageAttempt {
     this.grant = grant;
     this.taskMemory = taskMemory;
     this.backoff = backoff;
+    this.offersBaseJob = offersBaseJob;
   }
 
   StagePlanner.Plan getPlan() {
@@ -269,7 +273,7 @@ public final class StageAttempt {
             StagePlan.createStep(inputIds).withHalvingCount(backoff.halvingCount()),
             inputs.snapshot(),
             findInputJob());
-    StageAssignment offer = BaseJobs.addBaseJob(services, draft);
+    StageAssignment offer = offersBaseJob ? BaseJobs.addBaseJob(services, draft) : draft;
     StagePlan stage = grantMemory(offer, callDriver(() -> services.driver().planStage(offer)));
     if (stage == null) {
       deferred = true;
