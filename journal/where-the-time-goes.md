@@ -147,3 +147,66 @@ Release 0.3.0 is slower on 400 machines of two cores than on 40 of eight, and a 
 1. On 100 machines with `transport-29`, which have the same share each: what do the leader, the node that takes the requests and a worker compute during a what-if, a working day and a refresh? Where are the 5 s beside a what-if's jobs?
 2. On the same size, after the first changes: which gains carry over from one host, and what is then the critical path?
 3. On 400 machines, once: are the targets met, and does the cluster stay steady under mixed requests and after a power loss?
+
+## Three runs on 100 machines
+
+`transport-29`, seed 6173, on other machines each time, so a difference below a fifth means little. All tables of the what-ifs and the refresh's summary were equal in all three.
+The steps are those of the command line. Machines recorded `/proc/stat` twice a second, and ran async-profiler.
+
+| Seconds | 6062fe0d | b4b94861 | 766dada5 |
+|---|---|---|---|
+| Repeated closure at a depot, with its table | 6.5 to 6.7 | 5.6 to 6.2 | 3.2 to 3.6 |
+| Its bytes per copy, MB | 268 to 278 | 10 to 16 | 10 to 16 |
+| Refresh; its derivation and index | 44; 20, 19 | 37; 14, 18 | 27; 10, 13 |
+| Warm depot runs | 3.9, 3.6 | 3.7, 3.6 | 2.7, 3.4 |
+| Without the index, cancelled | 17% in 60 | 288 sources in 280 | 144 sources in 125 |
+
+The first run showed that the cluster worked for 2 of a what-if's 6.6 s, and for half of a refresh. **The wrong guess was that bytes set a what-if's time:** the second run stored a twentieth and searched 5 of 500 sources,
+and was hardly faster. The time was in chains through single machines, and in the requests around the jobs. The entries on [affected sources](affected-sources.md), [differences](result-differences.md),
+[requests](what-if-requests.md), [the tail](dataflow-tail.md) and [routing](refresh-routing.md) have each change's own gain.
+
+## The fourth table: 9aa21479 on 400 machines
+
+`transport-31`, seed 7283. The status named up to 115 machines as slow, and the leader's own machine lost about half of its time in the derivation. A machine has finished when it has used 98% of its user time above its idle level;
+the samples' half second limits that. The limits are those of the first table, scaled to 800 cores.
+
+| Phase | Seconds | Half; 90%; last | Computing | Kernel | Stolen | Disk | Waiting | For what, and why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| **Refresh** (limit 5) | **43.5** | | | | | | | |
+| Open and parse | 8.5 | 5.5; 6; 8.5 | 23% | 9% | 8% | 0% | 59% | Empty supersteps of 150 to 200 ms through the slow leader, and then one machine with 70% stolen |
+| Route the rows | 8.0 | 6.5; 7.5; 8 | 20% | 14% | 14% | 0% | 53% | Two such machines sent at 10 MB/s |
+| Write the weights | 6.5 | 2.5; 3; 6.5 | 27% | 18% | 11% | 1% | 43% | One machine, with little stolen time; the cause is unknown |
+| Index the cells | 11.5 | 10; 10.5; 11.5 | 65% | 14% | 7% | 0% | 13% | Busy. 93 GB were sent |
+| Index the upper levels | 3.2 | 1.5; 2; 3.2 | 18% | 7% | 6% | 0% | 69% | The contraction of the highest groups |
+| First depot run | 4.8 | Median cell 4.1; last 4.7 | 31% | 14% | 7% | 0% | 48% | The top graph arrives by 1.6 s, and its last search ends at 2.6 s |
+| **Warm depot run** (limit 0.6) | **4.4** | 3.9; 4.4; 4.4 | 30% | 13% | 8% | 1% | 49% | Late blocks of the first level. It sends 23 GB, partly rows for the cells of slow machines |
+| **Closure at a depot** (limit 1) | **5.8** | Median cell 1.1; last 1.7 of the run | 5% | 5% | 8% | 1% | 81% | Derivation 0.7, index 0.7, run 2.2; the rest is three commands and the table |
+| **Closure that affects nearly all depots** | **9.5** | Median cell 2.9; last 5.4 of the run | 7% | 6% | 7% | 1% | 80% | The median top search ended at 1.1 s, and the last at 4.9 |
+| **20 a minute**, seven closures | 5.7 to 9.4 | | 9% | 7% | 8% | 1% | 75% | No queue. `distance` beside them: p50 0.7, slowest 1.1, as commands |
+| **1,000 routes** | **42** | | 3% | 4% | 4% | 0% | 89% | Two traces, for the plan and the rows, each a chain of round trips. Flows trace once, in 16 s |
+| **Without the index** | 128 sources in 217 | | 30% | 7% | 7% | 0% | 55% | Barriers: the imbalance is 3.2, with 22 scans per arc. Cancelled; about 800 s in all |
+| **First load** | **154** | 150; 152; 152 | 17% | 11% | 9% | 0% | 63% | Barriers. Release 0.3.0 took 110 s on more even machines |
+
+**It stayed steady.** The eight mixed requests of the survey caused no exclusion, no change of the leader, no repeated stage and one takeover, against four leaders and 4,274 takeovers. The leader's process used 0.3 cores during what-ifs.
+
+**A new leader is the weak point.**
+
+| Fault | Outcome |
+|---|---|
+| Power loss of all machines | A leader 11.6 s after the last voter served; on 100 machines 5.3 s. It then used both cores for 15 s, 30% of that in the kernel, while 375 registrations timed out. Three acknowledged runs completed, with equal summaries. Their peers took over from three healthy nodes, 79 times in all |
+| The leader and one more destroyed, at 20 what-ifs a minute | What-ifs took 19 to 34 s, with right tables |
+
+Neither leader was profiled. The guess is their first connections: about 800 TLS handshakes in a cold process, each through a tunnel that is new too.
+
+## What stands in the way on 400 machines
+
+| Target | Measured | What it needs |
+|---|---|---|
+| A what-if in 3 s | 5.4 to 9.5; 3.2 on 100 machines | Three commands cost 2.2 s outside the jobs. Three jobs follow each other, and the run waits for the slowest of 400 nodes, all of which sweep the one changed depot |
+| A refresh in 30 s | 43.5; 27 on 100 machines | The median machine's derivation takes 7 of the 23 s. Writing must become tasks that can leave a slow machine |
+| A warm run in 2 s | 4.4 | 4.5 core-seconds per machine already make 2.2 s |
+| The plain search in 240 s | About 800 | Fewer scans per arc, and work that is even within each superstep |
+| Routes in 20 s | 42 | One trace instead of two, and one round trip per cell crossing |
+| A leader in 10 s | 11.6, and 27 until all nodes serve | A profile of a cold leader; connections that the voters hold before they lead |
+
+Slow nodes as leaves of the barrier, and checks of sources apart from the loading nodes, came after this run. They were not timed on separate machines.

@@ -26,6 +26,8 @@ Five voter processes with TLS restarted beside one process with 400 `LeaderClien
 | 3; 1 | 400 | 6.9, 7.9 | 7.6, 5.1 |
 | 3; 1 | 0 | 4.4 | 4.6 |
 
-One core cannot send the calls of 0.3.0 at their full rate, so the third row shows no difference. The target of 10 s is for two cores per voter; it has not been measured on separate machines.
+One core cannot send the calls of 0.3.0 at their full rate, so the third row shows no difference. The target of 10 s is for two cores per voter.
 
 The competing recoveries were not reproduced. With five nodes and 12 busy loops on one core, a restart of the leader started none, before or after the fix; a leader answered after 37 and 31 s.
+
+On 400 separate machines, a leader took 11.6 s, and the registrations another 15 s. [The table](../where-the-time-goes.md#the-fourth-table-9aa21479-on-400-machines) has that run.
