@@ -184,7 +184,7 @@ the samples' half second limits that. The limits are those of the first table, s
 | **Closure that affects nearly all depots** | **9.5** | Median cell 2.9; last 5.4 of the run | 7% | 6% | 7% | 1% | 80% | The median top search ended at 1.1 s, and the last at 4.9 |
 | **20 a minute**, seven closures | 5.7 to 9.4 | | 9% | 7% | 8% | 1% | 75% | No queue. `distance` beside them: p50 0.7, slowest 1.1, as commands |
 | **1,000 routes** | **42** | | 3% | 4% | 4% | 0% | 89% | Two traces, for the plan and the rows, each a chain of round trips. Flows trace once, in 16 s |
-| **Without the index** | 128 sources in 217 | | 30% | 7% | 7% | 0% | 55% | Barriers: the imbalance is 3.2, with 22 scans per arc. Cancelled; about 800 s in all |
+| **Without the index** | 128 sources in 217 | | 30% | 7% | 7% | 0% | 55% | Barriers: the imbalance is 3.2, with 22 scans per arc. Cancelled. The batches shrank from 80 sources to 16, which projects to 1,300 s |
 | **First load** | **154** | 150; 152; 152 | 17% | 11% | 9% | 0% | 63% | Barriers. Release 0.3.0 took 110 s on more even machines |
 
 **It stayed steady.** The eight mixed requests of the survey caused no exclusion, no change of the leader, no repeated stage and one takeover, against four leaders and 4,274 takeovers. The leader's process used 0.3 cores during what-ifs.
@@ -205,7 +205,7 @@ Neither leader was profiled. The guess is their first connections: about 800 TLS
 | A what-if in 3 s | 5.4 to 9.5; 3.2 on 100 machines | Three commands cost 2.2 s outside the jobs. Three jobs follow each other, and the run waits for the slowest of 400 nodes, all of which sweep the one changed depot |
 | A refresh in 30 s | 43.5; 27 on 100 machines | The median machine's derivation takes 7 of the 23 s. Writing must become tasks that can leave a slow machine |
 | A warm run in 2 s | 4.4 | 4.5 core-seconds per machine already make 2.2 s |
-| The plain search in 240 s | About 800 | Fewer scans per arc, and work that is even within each superstep |
+| The plain search in 240 s | 128 sources in 217 | Checkpoints of unfinished blocks, fewer scans per arc, and work that is even within each superstep |
 | Routes in 20 s | 42 | One trace instead of two, and one round trip per cell crossing |
 | A leader in 10 s | 11.6, and 27 until all nodes serve | A profile of a cold leader; connections that the voters hold before they lead |
 
