@@ -75,11 +75,22 @@ With those, 144 sources were stored in two batches of 56 and 50 s, and the job w
 idle for a third of the time, most of all in its last 20 s. The graph was still built in each batch, which took 4 s. Two probable causes were removed afterwards, without a new measurement: [a full cache dropped it](bugs/full-cache-drops-built-graph.md),
 and one more cell on the leader's workers counted as an overload. The 40 machines were not measured.
 
+## On 400 machines
+
+`transport-31` stored 128 sources in three batches and about 215 s, and was cancelled. It had 22 scans per arc, an imbalance of 3.2, and frames of 6.7 KB. Machines were idle for 30 to 65% of a batch.
+
+The batches took 110, 57 and 45 s. By their total and the sizing rule they had 80, 32 and 16 sources, so a batch takes about 30 s and 1 s per source. **The limit of 55 s therefore lowered the sources in flight
+to one block, and the first batch exceeded it.** The mean rate gives 840 s for 500 depots, and the last batch's gives 1,300 s, against about 1,440 in 0.2.0. So 100 machines with the same share each did not predict 400:
+paths cross more cells, and the lanes share even less.
+
+A batch of 16 lanes now has at least one block per 160 workers, which is 80 sources here. By that fit the job takes about 700 s; **this was not measured**. The cost is that a fault repeats up to 110 s
+on 400 machines, and that other users wait as long for their turn. Nothing changes below 320 workers.
+
 ## What stands in the way
 
-- **The lanes share little at full size.** 15 scans per arc for 16 lanes are about seven separate waves, each with its corrections. Only a search that knows the fast arcs could align the lanes, and that is the index.
+- **The lanes share little at full size.** 15 to 22 scans per arc for 16 lanes are seven to ten separate waves, each with its corrections. Only a search that knows the fast arcs could align the lanes, and that is the index.
 - **F2 is missed, and further than before.** Groups scan an arc 1.3 to 1.6 times as often as ordered rows, at about 0.4 of the cost per scan. Frames had 4.3 KB on 100 machines, against a limit of 8 KiB.
-- **F1 is missed**, with 2.3 on 100 machines. Workers that wait go on scanning, so the counter also rises with their work.
-- **A batch of 55 s is about one wave of blocks**, so each has a slow start and a slow end. If a wave takes longer, later batches still have fewer sources in flight. Avoiding both needs stages that continue across commits,
+- **F1 is missed**, with 2.3 on 100 machines and 3.2 on 400. Workers that wait go on scanning, so the counter also rises with their work.
+- **A batch of 55 s is about one wave of blocks**, so each has a slow start and a slow end. If a wave takes longer, either the minute or the sources in flight give way. Avoiding both needs stages that continue across commits,
   with a stored form of unfinished blocks.
 - Doubles have no groups, and at full size they still run as separate searches.

@@ -25,6 +25,12 @@ public final class MultiSourceBatch {
   /** The share of the free memory that is planned. */
   static final double MEMORY_SHARE = 0.9;
 
+  /**
+   * Where paths have many hops, a batch has a block for each this many workers, even if it then
+   * exceeds its time. Its supersteps take half of that time with any width (journal/row-groups.md).
+   */
+  private static final int WORKERS_PER_MIN_BLOCK = 160;
+
   /** The most sources, or 0 if one does not fit the memory; equal on all workers. */
   public final int maxWidth;
 
@@ -85,6 +91,10 @@ public final class MultiSourceBatch {
                 Exchange.Reducer.MIN);
     maxWindowBytes = minima[0] >> request.backoff().halvingCount();
     isMeasured = isOrdered && minima[1] > 0;
+    int minBlockCount =
+        isMeasured && laneCount < RowFormat.MAX_LANE_COUNT
+            ? Math.max(1, worker.getExchange().getWorkerCount() / WORKERS_PER_MIN_BLOCK)
+            : 1;
     maxWidth =
         new BatchSizer(
                 fixedBytes + minima[0],
@@ -92,7 +102,7 @@ public final class MultiSourceBatch {
                 isMeasured ? 0 : largestLength,
                 nanosPerSource,
                 Math.max(1, MIN_WIDTH >> Math.min(request.halvingCount(), 16)),
-                laneCount)
+                laneCount * minBlockCount)
             .findWidth(worker, request);
   }
 

@@ -17,6 +17,13 @@ import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.function.Function;
+import io.deltaspan.engine.batch.SourceTotals;
+import io.deltaspan.runtime.DiscardingWorker;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.common.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,6 +99,55 @@ class MultiSourceBatchTest {
         .isTrue();
     assertThat(verifyAssignment(graph, snapshot, even, List.of(caches.get(0), copyParts(snapshot))))
         .isTrue();
+  }
+
+  /** The previous batch took 110 s for 80 sources, so only 40 would fit a batch's time. */
+  @ParameterizedTest
+  @CsvSource({"200, 16, 32", "320, 16, 32", "800, 16, 80", "800, 64, 64"})
+  void keepsBlocksInFlightOnManyWorkersAfterASlowBatch(
+      int workerCount, int laneCount, int expectedWidth) {
+    Exchange exchange =
+        new Exchange() {
+          @Override
+          public int getRank() {
+            return 0;
+          }
+
+          @Override
+          public int getWorkerCount() {
+            return workerCount;
+          }
+
+          /** All workers have the same operand, which a minimum returns. */
+          @Override
+          public long[] runSuperstep(
+              Function<Outbox, long[]> producer, FrameHandler handler, Reducer reducer) {
+            return producer.apply(_ -> new ByteWriter());
+          }
+
+          @Override
+          public void checkAborted() {}
+
+          @Override
+          public Counters getCounters() {
+            return new Counters(0, 0, 0, 0);
+          }
+        };
+    SourceBatchOutput previous =
+        new SourceBatchOutput(
+            Collections.nCopies(80, new SourceTotals(1, 0, BigDecimal.ZERO)), WorkCounters.ZERO);
+
+    MultiSourceBatch batch =
+        new MultiSourceBatch(
+            new DiscardingWorker(exchange, 1L << 30),
+            new SourceBatchRequest(new long[420], 0, previous, 110_000),
+            laneCount,
+            0,
+            new int[] {2100},
+            1e9,
+            true);
+
+    assertThat(batch.maxWidth).isEqualTo(expectedWidth);
   }
 
   private static MemoryArtifact copyParts(TestSnapshot snapshot) {
