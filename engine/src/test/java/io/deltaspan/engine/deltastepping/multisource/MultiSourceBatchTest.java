@@ -118,7 +118,7 @@ class MultiSourceBatchTest {
             return workerCount;
           }
 
-          /** All workers have the same operand, which a minimum returns. */
+          // All workers have the same operand, which a minimum returns.
           @Override
           public long[] runSuperstep(
               Function<Outbox, long[]> producer, FrameHandler handler, Reducer reducer) {
