@@ -76,3 +76,9 @@ both jobs on transport-22. The results equal the oracles', also after the leader
 
 Two runs of `node-scaling` with 1,000 nodes started them in about 90 s and 57 GiB, and then failed in the all-to-all probe. The logs of the second show why: the host allows 32,768 threads, an idle node now has 28 instead of 22,
 and the probe and the audit log's repair start more. A node that cannot start an essential thread exits. An idle node of 0.2.0 has 30. The limit was left as it is; 1,000 nodes did run [on 25 machines](separate-machines.md#other-shapes-and-1000-nodes).
+
+## At b9369188: the host's memory
+
+One run of `node-scaling` with `transport-22` and seed 5281, on 32 idle cores and 125 GiB. The nodes started in 88 s, with 24 threads and 57 MiB each, and the host had at most 30,400 threads in samples 10 s apart.
+The load took 113 s and two attempts, since the leader changed, and left 88 GiB in use. **The first depot run had not ended after three minutes**, in which the leader changed twice more. The host then had 114 GiB in use,
+1 GiB free and a load average above 700. The run was ended, so no answer was checked and no machine killed. What grew was not examined; the compilers of 1,000 first runs are the guess.

@@ -210,3 +210,19 @@ Neither leader was profiled. The guess is their first connections: about 800 TLS
 | A leader in 10 s | 11.6, and 27 until all nodes serve | A profile of a cold leader; connections that the voters hold before they lead |
 
 Slow nodes as leaves of the barrier, and checks of sources apart from the loading nodes, came after this run. They were not timed on separate machines.
+
+## One host, against 0.3.0
+
+Eight nodes on 32 cores, seed 70321, scale 25 and for the day 24, in three alternating clusters, with answers checked by certificate. Only the last pair had a quiet host, and 0.3.0 timed out in the first day.
+
+| Seconds | 0.3.0 | aa249923 |
+|---|---|---|
+| Load | 34.2, 19.0, 15.9 | 24.8, 16.0, 15.4 |
+| Index | 22.3, 14.8, 11.1 | 18.1, 11.6, 11.4 |
+| Third depot run | 1.40, 1.20, 0.93 | 1.31, 0.94, 0.98 |
+| First tree | 1.26, 1.09, 0.99 | 0.47, 0.48, 0.44 |
+| 16 sources without the index | 6.70, 4.68, 3.49 | 5.07, 3.52, 3.77 |
+| Second refresh | 19.1, 12.2, 9.5 | 14.1, 8.9, 8.2 |
+| **Local what-if, p50** | None, 1.21, 1.24 | **1.82, 1.37, 1.37** |
+
+The what-if is slower in all four of its phases, and was so in two of three such series. The cause was not found. Forty machines of eight cores were not measured.
